@@ -51,7 +51,7 @@ var indexScenario = Scenario{
 	},
 	Script: func(h *Harness) {
 		h.WaitUntilPublished()
-		first := h.ReadBridgeStatus().CommittedCount + commitment.PendingConfirmations
+		first := h.ReadBridgeStatus().CommittedCount
 		addresses := h.selectAddresses()
 		h.StartLoad()
 		h.PauseProcesses(h.PickNodes(outageFraction))
@@ -241,7 +241,8 @@ func (h *Harness) reportWatchers(name string, s *watchSamples) {
 
 // measureIndexQueries compares the queries of new wallets with a scan of the slots' blocks from first on.
 func (h *Harness) measureIndexQueries(address common.Address, first uint64) {
-	committedCount := h.ReadBridgeStatus().CommittedCount
+	// The bridge counts the unconfirmed blocks too.
+	committedCount := h.ReadBridgeStatus().CommittedCount - commitment.PendingConfirmations
 	first = max(first, committedCount-min(committedCount, wire.SlotDepth/2))
 	var hashes, expected []ledger.Hash
 	h.RunStep("scan the new blocks", func(ctx context.Context) error {

@@ -138,10 +138,10 @@ func TestSlowRunDelaysNoCheckpoint(t *testing.T) {
 		origin := openIndexedLedger(t)
 		collector.follower = openFollower(t, origin)
 		hash := readHash(t, origin, indexedNumber)
-		results := make(chan error)
+		finished := make(chan struct{})
 		go func() {
-			_, err := collector.CollectRunRoot(t.Context(), indexedNumber, hash)
-			results <- err
+			defer close(finished)
+			_, _ = collector.CollectRunRoot(t.Context(), indexedNumber, hash) // Only its concurrency matters.
 		}()
 		synctest.Wait()
 		startTime := time.Now()
@@ -150,6 +150,6 @@ func TestSlowRunDelaysNoCheckpoint(t *testing.T) {
 		if extent := chain.GetCheckpointExtent(signed.Checkpoint); extent.BlockCount != indexedBlockCount || time.Since(startTime) > 0 {
 			t.Errorf("collected %+v in %v", extent, time.Since(startTime))
 		}
-		<-results
+		<-finished
 	})
 }
