@@ -13,7 +13,7 @@ A model that wrote none of the code did this in about 10 minutes, on a busy host
 | | 20 minutes into it, 4, 5 or 10 of the 10 nodes restart | Refused with 4. **Accepted with 5 and 10 (F343).** Refused in all three after 3 minutes |
 | | 20 minutes into it, 5 new nodes join 5 of 22 | **Accepted (F343).** Refused after 3 minutes |
 
-F343 is open. A node keeps the end of its cut-off only in memory and does not pass it on, whereas e161c7d stored it and new nodes inherited it. The deletion rule does not use the size, but a deletion audit does.
+[F343](bugs/f343-first-refresh.md) was fixed later. A node keeps the end of its cut-off only in memory and does not pass it on, whereas e161c7d stored it and new nodes inherited it. The deletion rule does not use the size, but a deletion audit does.
 
 ## Changed tests
 

@@ -194,7 +194,8 @@ func (s *scan) checkSelection(ctx context.Context) error {
 	return err
 }
 
-// checkWindows counts the copies of totalCount blocks, one window while the next is prepared, and passes each to onCounted.
+// checkWindows counts the copies of totalCount blocks, one window while the next is prepared, and passes each to
+// onCounted.
 func (s *scan) checkWindows(
 	ctx context.Context, windows iter.Seq[[]uint64], totalCount uint64, onCounted func(*window) error,
 ) error {
@@ -223,7 +224,8 @@ func (s *scan) checkWindows(
 			reportProgress := func(finishedCount int) {
 				meter.SetCount(checkedCount + uint64(finishedCount*len(next.blocks)/len(subjects)))
 			}
-			if err := s.countWindow(stageContext, countJob{subjects, next.blockSize, s.readBlock, reportProgress}); err != nil {
+			job := countJob{subjects, next.blockSize, s.readBlock, reportProgress}
+			if err := s.countWindow(stageContext, job); err != nil {
 				return err
 			}
 			checkedCount += uint64(len(next.blocks))

@@ -155,7 +155,9 @@ func (m *fakeMesh) PingNode(_ context.Context, peer wire.Contact) (wire.Status, 
 	return m.getStatus(), m.failures[peer]
 }
 
-func (m *fakeMesh) ChallengeNode(_ context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error) {
+func (m *fakeMesh) ChallengeNode(
+	_ context.Context, peer wire.Contact, challenge *wire.Challenge,
+) (*wire.Confirmation, error) {
 	result := &wire.Confirmation{Status: m.getStatus(), Proofs: make([][]byte, len(challenge.IDs))}
 	for index, id := range challenge.IDs {
 		if slices.Contains(m.getHolders(id), peer) {
@@ -320,7 +322,8 @@ func TestFindGapsListsBlocksWithoutAnyHolder(t *testing.T) {
 	m.placeRecord(content.TileID(1), 0, 0)
 	synctest.Test(t, func(t *testing.T) {
 		const expected = "[3-4 256-511 8500-8500]"
-		if gaps, err := m.FindGaps(t.Context(), units.BlockRange{Last: 8999}, nil); err != nil || fmt.Sprint(gaps) != expected {
+		if gaps, err := m.FindGaps(t.Context(), units.BlockRange{Last: 8999}, nil); err != nil ||
+			fmt.Sprint(gaps) != expected {
 			t.Errorf("got the gaps %v and error %v, expected %s", gaps, err, expected)
 		}
 	})

@@ -120,7 +120,9 @@ func (m *remoteMesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoin
 }
 
 // Fetch reads blocks in bulk. Interactive reads hedge, which doubles their bytes once they queue.
-func (m *remoteMesh) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+func (m *remoteMesh) Fetch(
+	ctx context.Context, kind content.Kind, reference content.Reference,
+) (*content.Piece, error) {
 	if kind == content.KindBlock {
 		return m.FetchBulk(ctx, kind, reference)
 	}

@@ -30,7 +30,9 @@ type challengeReply struct {
 }
 
 // sendChallenge repeats a challenge once if the peer may only be busy, because excluding it fails all its records.
-func sendChallenge(ctx context.Context, nodes mesh, peer wire.Contact, ids []content.ID, hasAnswered bool) challengeReply {
+func sendChallenge(
+	ctx context.Context, nodes mesh, peer wire.Contact, ids []content.ID, hasAnswered bool,
+) challengeReply {
 	challenge := &wire.Challenge{IDs: ids}
 	_, _ = rand.Read(challenge.Nonce[:])
 	confirmation, err := nodes.ChallengeNode(ctx, peer, challenge)

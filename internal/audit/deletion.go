@@ -129,7 +129,7 @@ func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict, sto
 	deadline := time.Now().Add(d.request.RepairTimeout)
 	for delay := firstRecheckDelay; time.Now().Before(deadline); delay *= 2 {
 		shortCount := countNumbers(verdicts, d.isRepairable)
-		if shortCount == 0 {
+		if shortCount == 0 || d.nodeCount < d.tally.RequiredCopies {
 			break
 		}
 		remaining := time.Until(deadline)
@@ -148,7 +148,8 @@ func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict, sto
 	return nil
 }
 
-// checkRecords replaces the outcomes that isSelected accepts. It saves each verdict once a quorum has followed its challenges.
+// checkRecords replaces the outcomes that isSelected accepts. It saves each verdict once a quorum has followed
+// its challenges.
 func (d *deletionScan) checkRecords(
 	ctx context.Context, verdicts []*verdict, isSelected func(outcome) bool, store *verdictStore,
 ) error {

@@ -10,10 +10,13 @@ import (
 
 // FindGaps returns the committed blocks of a range for which, or for whose tile, no node signs a storage proof.
 // It downloads no blocks to verify the proofs, so a lying node can hide a gap.
-func (a *Auditor) FindGaps(ctx context.Context, blocks units.BlockRange, progress io.Writer) ([]units.BlockRange, error) {
+func (a *Auditor) FindGaps(
+	ctx context.Context, blocks units.BlockRange, progress io.Writer,
+) ([]units.BlockRange, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s, err := a.prepareScan(ctx, Request{First: blocks.First, Last: blocks.Last, Progress: progress, findsOneCopy: true})
+	request := Request{First: blocks.First, Last: blocks.Last, Progress: progress, findsOneCopy: true}
+	s, err := a.prepareScan(ctx, request)
 	if err != nil {
 		return nil, err
 	}

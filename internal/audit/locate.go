@@ -53,7 +53,8 @@ func (a *Auditor) Locate(ctx context.Context, reference content.Reference) (Loca
 	}
 	location := Location{ContentID: block.id, Number: piece.Number, Hash: piece.Hash, Finalized: piece.Finalized, Holders: []Holder{}}
 	for index := range holders.walkClosest(block) {
-		if member := &holders.view.Members[index]; block.holdings[index] == holdingHeld && holders.failures[index] != failureConclusive {
+		if member := &holders.view.Members[index]; block.holdings[index] == holdingHeld &&
+			holders.failures[index] != failureConclusive {
 			location.Holders = append(location.Holders, Holder{member.ID(), member.Address, holders.isInCrowd[index]})
 		}
 	}

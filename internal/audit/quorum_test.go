@@ -128,7 +128,8 @@ func TestNewNodesGiveSmallerSideNoQuorumForDeletion(t *testing.T) {
 		m := newFakeMesh(t)
 		m.mesh = joinedMesh{m, otherUptime}
 		if report := m.runAudit(t, deletionOfBlock); report.Passed != isHealed || report.CutOff == isHealed {
-			t.Errorf("the other nodes have run for %d s: expected passed=%t; report:\n%v", otherUptime, isHealed, report)
+			t.Errorf("the other nodes have run for %d s: expected passed=%t; report:\n%v",
+				otherUptime, isHealed, report)
 		}
 	}
 }

@@ -127,7 +127,8 @@ func (r Report) String() string {
 		text.WriteString("rehearsal: the copies may all be on one host, so this does not make deletion safe\n")
 	}
 	if r.LeaseExpired {
-		fmt.Fprintf(&text, "lease %d has expired, so only its %d blocks are verifiable\n", r.LeaseVersion, r.LeasedCount)
+		fmt.Fprintf(&text, "lease %d has expired, so only its %d blocks are verifiable\n",
+			r.LeaseVersion, r.LeasedCount)
 	}
 	text.WriteString(r.formatPassedRange())
 	if r.CutOff {

@@ -78,8 +78,9 @@ func (r Request) resolveRange(checkpoint *commitment.Checkpoint, end uint64) (un
 		return units.BlockRange{First: r.First, Last: r.Last}, nil
 	}
 	if r.First >= end {
-		return units.BlockRange{}, fmt.Errorf("no block to audit from %d on: the checkpoint has %d final and %d pending blocks, "+
-			"of which %d are verifiable", r.First, checkpoint.Size, checkpoint.PendingCount, end)
+		return units.BlockRange{}, fmt.Errorf(
+			"no block to audit from %d on: the checkpoint has %d final and %d pending blocks, of which %d are verifiable",
+			r.First, checkpoint.Size, checkpoint.PendingCount, end)
 	}
 	return units.BlockRange{First: r.First, Last: end - 1}, nil
 }

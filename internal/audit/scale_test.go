@@ -43,7 +43,8 @@ func newDistantMesh(t *testing.T, nodeCount int, downPercent uint64) *distantMes
 	m.network.ExpectedSize.NodeCount = nodeCount
 	for index := range nodeCount {
 		high, low := byte(index>>8), byte(index)
-		contact := wire.NewContact([32]byte{high, low}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{20, high, low, 1}), 9000))
+		contact := wire.NewContact([32]byte{high, low}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{20, high, low,
+			1}), 9000))
 		m.contacts = append(m.contacts, contact)
 		if contact.Position%100 < downPercent {
 			m.failures[contact] = transport.ErrTimeout
@@ -77,7 +78,9 @@ func (m *distantMesh) ChallengeNode(
 	return m.fakeMesh.ChallengeNode(ctx, peer, challenge)
 }
 
-func (m *distantMesh) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+func (m *distantMesh) Fetch(
+	ctx context.Context, kind content.Kind, reference content.Reference,
+) (*content.Piece, error) {
 	delay := fetchTime
 	if hash, isByHash := reference.Hash(); isByHash {
 		isUp := func(holder wire.Contact) bool { return m.failures[holder] == nil }
@@ -133,7 +136,8 @@ func TestRateOfLongAudit(t *testing.T) {
 			m := newDistantMesh(t, nodeCount, 30)
 			m.hashes = generateHashes(blockCount)
 			m.indexRecords()
-			m.state = commitmenttest.NewSigners(1).Renew(m.hashes, commitmenttest.DefaultExpiry).BuildState(t, m.hashes, nil)
+			m.state = commitmenttest.NewSigners(1).Renew(m.hashes, commitmenttest.DefaultExpiry).BuildState(t,
+				m.hashes, nil)
 			startTime := time.Now()
 			report, err := m.Audit(t.Context(), request)
 			if err != nil || report.UncheckedCount > 0 {

@@ -29,7 +29,9 @@ func (m interruptedMesh) PingNode(ctx context.Context, peer wire.Contact) (wire.
 	return m.fakeMesh.PingNode(ctx, peer)
 }
 
-func (m interruptedMesh) ChallengeNode(ctx context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error) {
+func (m interruptedMesh) ChallengeNode(
+	ctx context.Context, peer wire.Contact, challenge *wire.Challenge,
+) (*wire.Confirmation, error) {
 	result, _ := m.fakeMesh.ChallengeNode(ctx, peer, challenge)
 	_, err := m.PingNode(ctx, peer)
 	return result, err
@@ -61,7 +63,9 @@ var evasiveHost = netip.MustParseAddr("198.18.0.1")
 // evasiveMesh has nodes at evasiveHost that answer pings but no challenge.
 type evasiveMesh struct{ *fakeMesh }
 
-func (m evasiveMesh) ChallengeNode(ctx context.Context, peer wire.Contact, challenge *wire.Challenge) (*wire.Confirmation, error) {
+func (m evasiveMesh) ChallengeNode(
+	ctx context.Context, peer wire.Contact, challenge *wire.Challenge,
+) (*wire.Confirmation, error) {
 	if peer.Address.Addr() == evasiveHost {
 		return nil, transport.ErrTimeout
 	}

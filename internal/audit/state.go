@@ -51,7 +51,9 @@ func (a *Auditor) fetchState(
 }
 
 // fetchLeasedState returns a state that contains the root of the expired lease, which needs no witness.
-func (a *Auditor) fetchLeasedState(ctx context.Context, nodes []crawl.Node, expiryErr error) (*commitment.State, error) {
+func (a *Auditor) fetchLeasedState(
+	ctx context.Context, nodes []crawl.Node, expiryErr error,
+) (*commitment.State, error) {
 	state, err := a.mesh.FetchState(ctx, nodes)
 	if err != nil {
 		return nil, err
@@ -101,7 +103,8 @@ func (a *Auditor) fetchWitnessedState(
 
 // sampleStatuses returns random ones of nodes, each with its current status.
 func (a *Auditor) sampleStatuses(ctx context.Context, nodes []crawl.Node) (sample []crawl.Node) {
-	for contact, status := range population.PingNodes(ctx, a.mesh, routing.SampleSlice(listContacts(nodes), stateSampleSize)) {
+	contacts := routing.SampleSlice(listContacts(nodes), stateSampleSize)
+	for contact, status := range population.PingNodes(ctx, a.mesh, contacts) {
 		sample = append(sample, crawl.Node{Contact: contact, Status: &status})
 	}
 	return sample

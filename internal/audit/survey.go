@@ -64,7 +64,8 @@ func (s *Survey) CountCopies(ctx context.Context, records []Record) ([]Count, er
 			isTile: next.IsTile, number: next.Number, hash: next.Hash, id: next.GetID(), canonical: next.Canonical,
 		}
 	}
-	if err := s.census.countCopies(ctx, countJob{subjects: subjects, recordSize: byteCount / max(len(records), 1)}); err != nil {
+	job := countJob{subjects: subjects, recordSize: byteCount / max(len(records), 1)}
+	if err := s.census.countCopies(ctx, job); err != nil {
 		return nil, err
 	}
 	counts := make([]Count, len(records))

@@ -42,7 +42,8 @@ type memberQueue struct {
 }
 
 // sweep decides which members to challenge for a set of subjects, and does no I/O. A challenge needs no block
-// bytes, so no search waits for another, and none holds memory while a member is silent. Proofs are verified afterwards.
+// bytes, so no search waits for another, and none holds memory while a member is silent. Proofs are verified
+// afterwards.
 type sweep struct {
 	*census
 	// batchSize is the most records in one challenge.
@@ -239,7 +240,8 @@ func (s *sweep) cancelQueue(index int) {
 	}
 }
 
-// applyVerification excludes the members with wrong proofs. A new search replaces those, and any that have failed since.
+// applyVerification excludes the members with wrong proofs. A new search replaces those, and any that have
+// failed since.
 func (s *sweep) applyVerification(result verification) {
 	result.search.proofs = nil
 	result.search.isUnverified = !result.isRead

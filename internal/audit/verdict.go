@@ -86,7 +86,8 @@ func countNumbers(verdicts []*verdict, isSelected func(outcome) bool) (count uin
 	return count
 }
 
-// recordWindow copies the outcomes of a window, whose challenges began after startTime, and returns the verdicts that it changed.
+// recordWindow copies the outcomes of a window, whose challenges began after startTime, and returns the verdicts
+// that it changed.
 func recordWindow(verdicts []*verdict, counted *window, startTime time.Time, requiredCopies int) (changed []*verdict) {
 	for _, tile := range counted.tiles {
 		owner := findVerdict(verdicts, tile.number*commitment.TileSize)

@@ -39,7 +39,8 @@ func (s *scan) openVerdictStore() *verdictStore {
 		return nil
 	}
 	scope := fmt.Appendf(nil, "%d %x %q %t %d %d %+v %+v", verdictFormat, s.network.ID[:], s.request.SourceName,
-		s.request.IsRehearsal, s.tally.RequiredCopies, s.tally.TargetCopies, s.network.SubnetLimits, s.getExpectedSize())
+		s.request.IsRehearsal, s.tally.RequiredCopies, s.tally.TargetCopies, s.network.SubnetLimits,
+		s.getExpectedSize())
 	store := &verdictStore{s.request.VerdictDirectory, sha256.Sum256(scope), s.tally.finalCount}
 	if !s.request.IsRehearsal {
 		store.storableCount = roundDownToTile(store.storableCount)
@@ -53,14 +54,16 @@ func (s *verdictStore) removeOldFiles() {
 	entries, _ := os.ReadDir(s.directory)
 	for _, entry := range entries {
 		info, err := entry.Info()
-		if err == nil && filepath.Ext(entry.Name()) == verdictExtension && time.Since(info.ModTime()) > MaxVerdictLifetime {
+		if err == nil && filepath.Ext(entry.Name()) == verdictExtension &&
+			time.Since(info.ModTime()) > MaxVerdictLifetime {
 			_ = os.Remove(filepath.Join(s.directory, entry.Name()))
 		}
 	}
 }
 
 func (s *verdictStore) getPath(stored *verdict) string {
-	return filepath.Join(s.directory, fmt.Sprintf("%x-%d-%d%s", s.scope[:8], stored.First, stored.Last, verdictExtension))
+	return filepath.Join(s.directory, fmt.Sprintf("%x-%d-%d%s",
+		s.scope[:8], stored.First, stored.Last, verdictExtension))
 }
 
 func (s *verdictStore) appendChecksum(line []byte) []byte {

@@ -46,8 +46,9 @@ func runOnPublicMesh(t *testing.T, test func(*testing.T, *publicMesh)) {
 			m.contacts[index].Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, byte(index), 1}), 9000)
 		}
 		m.request = Request{
-			First: firstAudited, Last: lastAudited, ForDeletion: true, VerdictDirectory: t.TempDir(), SourceName: "era:/a",
-			Source: fakeSource{hashes: m.hashes, finalCount: finalCount, prunedCount: firstAudited},
+			First: firstAudited, Last: lastAudited, ForDeletion: true, VerdictDirectory: t.TempDir(),
+			SourceName: "era:/a",
+			Source:     fakeSource{hashes: m.hashes, finalCount: finalCount, prunedCount: firstAudited},
 		}
 		test(t, m)
 	})
@@ -67,7 +68,9 @@ func (m *publicMesh) FetchCheckpoint(ctx context.Context) (*commitment.Checkpoin
 	return m.fakeMesh.FetchCheckpoint(ctx)
 }
 
-func (m *publicMesh) Fetch(ctx context.Context, kind content.Kind, reference content.Reference) (*content.Piece, error) {
+func (m *publicMesh) Fetch(
+	ctx context.Context, kind content.Kind, reference content.Reference,
+) (*content.Piece, error) {
 	if kind == content.KindBlock {
 		m.blockFetchCount.Add(1)
 	}
@@ -133,7 +136,8 @@ func TestWrongProofsDoNotCountAndFartherHoldersReplaceThem(t *testing.T) {
 			m.forgers = m.placeRecord(m.getBlockID(firstAudited), 0, holderCount)[:5]
 			m.placeRecord(content.TileID(firstAudited/commitment.TileSize), 0, 32)
 			m.request.Last = firstAudited
-			if report := m.runRequest(t); report.MinCopies != expectedCopies || report.Passed != (expectedCopies == 16) {
+			if report := m.runRequest(t); report.MinCopies != expectedCopies ||
+				report.Passed != (expectedCopies == 16) {
 				t.Errorf("expected %d copies; report:\n%v", expectedCopies, report)
 			}
 		})
@@ -141,7 +145,8 @@ func TestWrongProofsDoNotCountAndFartherHoldersReplaceThem(t *testing.T) {
 }
 
 func TestSafeToPruneEndsBeforeFirstFailingEpoch(t *testing.T) {
-	for shortNumber, expectedLast := range map[int]int{0: lastAudited, era.EpochSize: era.EpochSize - 1, firstAudited: 0} {
+	cases := map[int]int{0: lastAudited, era.EpochSize: era.EpochSize - 1, firstAudited: 0}
+	for shortNumber, expectedLast := range cases {
 		runOnPublicMesh(t, func(t *testing.T, m *publicMesh) {
 			m.placeRecord(m.getBlockID(shortNumber), 0, DeletionCopies-1)
 			expected := ""
@@ -149,7 +154,8 @@ func TestSafeToPruneEndsBeforeFirstFailingEpoch(t *testing.T) {
 				expected = m.formatBlock(expectedLast)
 			}
 			if report := m.runRequest(t); report.SafeToPruneThrough != expected || report.Passed != (shortNumber == 0) {
-				t.Errorf("block %d is short: expected safe to prune through %q; report:\n%v", shortNumber, expected, report)
+				t.Errorf("block %d is short: expected safe to prune through %q; report:\n%v",
+					shortNumber, expected, report)
 			}
 		})
 	}
@@ -162,7 +168,8 @@ func TestPruningIsNotSafeAfterRehearsalOrAboveUnauditedBlocks(t *testing.T) {
 	} {
 		runOnPublicMesh(t, func(t *testing.T, m *publicMesh) {
 			change(m)
-			if report := m.runRequest(t); !report.Passed || report.PassedRange != report.Range || report.SafeToPruneThrough != "" {
+			if report := m.runRequest(t); !report.Passed || report.PassedRange != report.Range ||
+				report.SafeToPruneThrough != "" {
 				t.Errorf("%s: expected a pass without a block to prune through; report:\n%v", name, report)
 			}
 		})
@@ -206,7 +213,8 @@ func TestDeletionAuditRepublishesLostRecordsAndChecksThemAgain(t *testing.T) {
 			}
 			startTime := time.Now()
 			report := m.runRequest(t)
-			if report.Passed != isEffective || republished != "[8000-8000 8192-8192]" || time.Since(startTime) > time.Minute {
+			if report.Passed != isEffective || republished != "[8000-8000 8192-8192]" ||
+				time.Since(startTime) > time.Minute {
 				t.Errorf("republished %s, and took %v; report:\n%v", republished, time.Since(startTime), report)
 			}
 		})

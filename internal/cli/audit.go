@@ -108,7 +108,8 @@ func explainFailedAudit(report audit.Report) error {
 		return errors.New("audit failed: " + cutOffAdvice)
 	case report.LeaseExpired && report.UncheckedCount > 0 && len(report.FailingRanges) == 0:
 		return fmt.Errorf("audit incomplete: lease %d has expired, so only its first %d blocks are verifiable: "+
-			"end --range at a full tile of those, or have 'nuvola network renew' run", report.LeaseVersion, report.LeasedCount)
+			"end --range at a full tile of those, or have 'nuvola network renew' run",
+			report.LeaseVersion, report.LeasedCount)
 	case report.ExpiredEpochCount > 0:
 		return fmt.Errorf("audit incomplete: the verdicts of %d epochs expired before it ended: "+
 			"repeat it with a shorter --range or a longer --valid-for", report.ExpiredEpochCount)

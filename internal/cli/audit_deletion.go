@@ -52,7 +52,8 @@ func (f *deletionFlags) checkValues() error {
 		return NewUsageError("--repair-timeout is %v, but must not be negative", f.request.RepairTimeout)
 	}
 	if lifetime := f.request.VerdictLifetime; lifetime <= 0 || lifetime > audit.MaxVerdictLifetime {
-		return NewUsageError("--valid-for is %v, but must be positive and at most %v", lifetime, audit.MaxVerdictLifetime)
+		return NewUsageError("--valid-for is %v, but must be positive and at most %v",
+			lifetime, audit.MaxVerdictLifetime)
 	}
 	return nil
 }

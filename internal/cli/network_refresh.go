@@ -58,7 +58,8 @@ The seeds stay unless --seed-node is given. Each one that the crawl missed is re
 	return command
 }
 
-// recordSize needs a stated size, because the smaller side of a long partition looks like a mesh once its nodes have restarted.
+// recordSize needs a stated size, because the smaller side of a long partition looks like a mesh once its nodes
+// have restarted.
 func recordSize(command *cobra.Command, config *network.Config, nodes []crawl.Node, expectedNodeCount int) {
 	size := population.SelectPanel(nodes, config.SubnetLimits).GetSize()
 	if expectedNodeCount > 0 || config.ExpectedSize.NodeCount > 0 {

@@ -11,3 +11,7 @@
 **Test.** One check of `TestJoiningNodesGiveTheSmallerSideNoQuorumForDeletion` is expected to fail.
 
 **Since then.** A running bridge no longer counts such nodes. A starting bridge and an audit still do: `TestBridgeThatStartsBesideNewNodesOnSmallerSideSavesNothing`. See [mass-failures.md](../mass-failures.md).
+
+**Audits.** If a quarter of the polled nodes have been cut off, an audit, a refresh and the monitor count only nodes that have run as long as one of those. After a healing the other side's nodes have, and newcomers have not.
+The cost is a false `cut_off` while churn has left between 25% and 60% of a mesh that was wholly cut off; a lower `--expected-nodes` ends it. One node that lies about its uptime, or a side of over three quarters new nodes, restores the old behavior.
+Tests: `TestNewNodesGiveSmallerSideNoQuorumForDeletion`, `TestNewNodesGiveSmallerSideNoQuorumUntilItHeals`.

@@ -43,8 +43,9 @@ func (p Poll) MatchesStatedSize(size network.MeshSize) bool {
 	return p.ReachesSize(size) && (size.NodeCount > 0 || !p.IsLossReported())
 }
 
-// ReachesSizeWithoutNewcomers is MatchesStatedSize, except that new nodes cannot give a quorum to the smaller side of a partition.
-// If many nodes have been cut off, it counts only those, and the nodes that have run as long as one of them.
+// ReachesSizeWithoutNewcomers is MatchesStatedSize, except that new nodes cannot give a quorum to the smaller
+// side of a partition. If many nodes have been cut off, it counts only those, and the nodes that have run as
+// long as one of them.
 func (p Poll) ReachesSizeWithoutNewcomers(size network.MeshSize) bool {
 	var cutOffUptimes []uint32
 	for index := range p.answers {
@@ -61,7 +62,8 @@ func (p Poll) ReachesSizeWithoutNewcomers(size network.MeshSize) bool {
 			earlierCount++
 		}
 	}
-	return p.MatchesStatedSize(size) && placement.HasQuorum(p.CountReached()*earlierCount/len(p.answers), size.NodeCount)
+	return p.MatchesStatedSize(size) &&
+		placement.HasQuorum(p.CountReached()*earlierCount/len(p.answers), size.NodeCount)
 }
 
 // HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.

@@ -126,7 +126,9 @@ func (e *exporter) publishEpoch(staged *stagedEpoch) error {
 	return nil
 }
 
-func (e *exporter) writeArchive(ctx context.Context, staged *stagedEpoch, last uint64, parentTotalDifficulty *big.Int) error {
+func (e *exporter) writeArchive(
+	ctx context.Context, staged *stagedEpoch, last uint64, parentTotalDifficulty *big.Int,
+) error {
 	staged.stagingPath = filepath.Join(e.directory.stagingPath, fmt.Sprintf("%d.tmp", staged.epoch))
 	file, err := os.Create(staged.stagingPath)
 	if err != nil {

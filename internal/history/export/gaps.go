@@ -59,7 +59,8 @@ func (e *exporter) addGaps(ctx context.Context, failure error, first uint64) err
 	e.printProgress("%v; searching blocks %v for gaps", failure, remaining)
 	gaps, err := e.FindGaps(ctx, remaining)
 	if err != nil {
-		return fmt.Errorf("%w; the search for further gaps failed: %v", failure, err) //nolint:errorlint // The exit code is that of failure.
+		//nolint:errorlint // The exit code is that of failure.
+		return fmt.Errorf("%w; the search for further gaps failed: %v", failure, err)
 	}
 	if len(gaps) == 0 {
 		return fmt.Errorf("%w; nodes confirm every block of %v, so repeat the export", failure, remaining)

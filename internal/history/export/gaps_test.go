@@ -136,7 +136,8 @@ func TestUnavailableBlockListsAllGapsAndPublishesNoLaterEpoch(t *testing.T) {
 	}
 	options := Options{Last: blockCount - 1, Format: era.FormatEre, OutputDirectory: t.TempDir()}
 	options.FindGaps = func(_ context.Context, remaining units.BlockRange) ([]units.BlockRange, error) {
-		return []units.BlockRange{{First: remaining.First + 7, Last: 9}, {First: remaining.Last, Last: remaining.Last}}, nil
+		return []units.BlockRange{{First: remaining.First + 7, Last: 9}, {First: remaining.Last,
+			Last: remaining.Last}}, nil
 	}
 	_, err := Run(t.Context(), fetcher, options)
 	if !errors.Is(err, client.ErrUnavailable) || !strings.HasSuffix(err.Error(), "\ngaps: 7-9 8194-8194") {
