@@ -25,8 +25,10 @@ const (
 	proofNone proof = iota
 	// proofChecked means that the count has only holders whose storage proofs are correct.
 	proofChecked
-	// proofUnreadable means that the download failed.
+	// proofUnreadable means that the download failed, while most others of the round succeeded.
 	proofUnreadable
+	// proofInconclusive means that most downloads failed, which the monitor's own link may cause.
+	proofInconclusive
 )
 
 // observation is the result for one record.
@@ -40,9 +42,12 @@ type observation struct {
 	time       time.Time
 }
 
-// isUnchecked reports whether it depends on nodes that did not answer whether the record is saved.
+// isUnchecked reports whether the record is saved only if missing answers or downloads would have shown that.
 func (o *observation) isUnchecked() bool {
-	return o.CopyCount < network.SavedCopies && o.CopyCount+o.UnansweredCount >= network.SavedCopies
+	if o.CopyCount >= network.SavedCopies {
+		return o.proof == proofInconclusive
+	}
+	return o.CopyCount+o.UnansweredCount >= network.SavedCopies
 }
 
 // isUnreadable reports whether enough nodes claim the record to save it, but none has supplied it.
@@ -96,6 +101,7 @@ func (f findings) applyObservation(latest *observation) {
 
 // repeatsFalseClaims reports whether latest rests only on claims that were shown to be false.
 func repeatsFalseClaims(previous, latest *observation) bool {
-	return previous.isDisputed() && previous.Hash == latest.Hash && latest.proof == proofNone &&
+	return previous.isDisputed() && previous.Hash == latest.Hash &&
+		(latest.proof == proofNone || latest.proof == proofInconclusive) &&
 		latest.claimCount <= previous.claimCount && latest.claimCount > previous.countCopies()
 }

@@ -46,6 +46,8 @@ type fakeMesh struct {
 	// beforeCrawl and beforeCount, if set, change the mesh in the middle of a round.
 	beforeCrawl, beforeCount func()
 	stateError               error
+	// refusesBlocks makes every download of a block fail.
+	refusesBlocks bool
 
 	challengedCount, blockDownloadCount, tileDownloadCount atomic.Int64
 }
@@ -170,7 +172,7 @@ func (m *fakeMesh) FetchState(context.Context, []crawl.Node) (*commitment.State,
 }
 
 func (m *fakeMesh) FetchRecord(_ context.Context, fetched audit.Record) (*content.Piece, error) {
-	if len(m.listHolders(fetched)) == 0 {
+	if len(m.listHolders(fetched)) == 0 || m.refusesBlocks && !fetched.IsTile {
 		return nil, nil
 	}
 	piece := &content.Piece{Number: fetched.Number}

@@ -141,6 +141,21 @@ func TestRandomOutageIsNoLoss(t *testing.T) {
 	})
 }
 
+func TestFailingDownloadsAreNoLoss(t *testing.T) {
+	runWithMesh(t, func(t *testing.T, m *fakeMesh) {
+		m.refusesBlocks = true
+		watcher := m.startMonitor(1)
+		expectStatus(t, watcher, StatusIncomplete)
+		for _, index := range m.listClosest(m.getBlock(5), holderCount-4) {
+			m.isDown[index] = true
+		}
+		expectStatus(t, watcher, StatusBelowSaved)
+		m.refusesBlocks = false
+		m.isRepaired = true
+		expectStatus(t, watcher, StatusSaved)
+	})
+}
+
 func TestNodesThatOneCrawlMissesAreNoLoss(t *testing.T) {
 	runWithMesh(t, func(t *testing.T, m *fakeMesh) {
 		m.markHolders(m.isDown, m.getBlock(5))

@@ -98,13 +98,14 @@ func (r *round) checkProofs(ctx context.Context, growthSample []audit.Record) er
 	if err != nil {
 		return err
 	}
+	failure := classifyFailures(pieces)
 	var downloaded []*observation
 	var growthPieces []*content.Piece
 	claimants := map[*observation][]netip.Addr{}
 	for index, piece := range pieces {
 		seen := selected[index]
 		if piece == nil {
-			seen.proof = proofUnreadable
+			seen.proof = failure
 			continue
 		}
 		seen.proof = proofChecked
@@ -120,6 +121,20 @@ func (r *round) checkProofs(ctx context.Context, growthSample []audit.Record) er
 		return err
 	}
 	return r.countCopies(ctx, r.listDiscredited(claimants))
+}
+
+// classifyFailures says what the nil entries of pieces show.
+func classifyFailures(pieces []*content.Piece) proof {
+	failedCount := 0
+	for _, piece := range pieces {
+		if piece == nil {
+			failedCount++
+		}
+	}
+	if 2*failedCount > len(pieces) {
+		return proofInconclusive
+	}
+	return proofUnreadable
 }
 
 func getCanonical(piece *content.Piece, isTile bool) record.Canonical {
