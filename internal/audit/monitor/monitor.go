@@ -87,6 +87,7 @@ var errCutOff = errors.New("the monitor reaches under 60% of the mesh: it is cut
 func (m *Monitor) RunRound(ctx context.Context) *Report {
 	startTime := time.Now()
 	report := newReport(m.network.ID, startTime)
+	report.BootnodeCount = len(m.network.Bootnodes)
 	switch err := m.inspectMesh(ctx, report); {
 	case errors.Is(err, errCutOff) || errors.Is(err, crawl.ErrUnreachable):
 		report.Status = StatusCutOff

@@ -233,29 +233,32 @@ func TestRoundsContinueWithoutCurrentCheckpoint(t *testing.T) {
 	})
 }
 
-// BenchmarkProductionRound counts the work of a round, and how often the first one after a repaired loss finds it.
-func BenchmarkProductionRound(b *testing.B) {
-	m := newFakeMesh(b, 50_000, 21_000_000)
-	var foundCount, foundOnceCount, healthyCount, challengedCount, downloadCount, tileCount float64
-	for seed := 0; b.Loop(); seed++ {
-		m.resetFaults()
-		watcher := m.startMonitor(uint64(seed))
-		m.challengedCount.Store(0)
-		m.blockDownloadCount.Store(0)
-		m.tileDownloadCount.Store(0)
-		healthyCount += convertBool(watcher.RunRound(b.Context()).Status == StatusSaved)
-		challengedCount += float64(m.challengedCount.Load())
-		downloadCount += float64(m.blockDownloadCount.Load())
-		tileCount += float64(m.tileDownloadCount.Load())
-		m.markHolders(m.isDown, m.getBlock(seed))
-		m.isRepaired = true
-		foundCount += convertBool(watcher.RunRound(b.Context()).Status == StatusLost)
-		foundOnceCount += convertBool(m.startMonitor(uint64(seed)).RunRound(b.Context()).Status == StatusLost)
+// TestProductionSize logs the figures of journal/monitor.md. It runs only with NUVOLA_LONG_MONITOR=1.
+func TestProductionSize(t *testing.T) {
+	if os.Getenv("NUVOLA_LONG_MONITOR") == "" {
+		t.Skip("it takes minutes, and 2 GB")
 	}
-	for unit, total := range map[string]float64{
-		"found": foundCount, "found-once": foundOnceCount, "healthy": healthyCount,
-		"challenged": challengedCount, "blocks": downloadCount, "tiles": tileCount,
-	} {
-		b.ReportMetric(total/float64(b.N), unit+"/op")
-	}
+	testmesh.Run(t, func(t *testing.T, _ *testmesh.Mesh) {
+		const trialCount = 40
+		m := newFakeMesh(t, 50_000, 21_000_000)
+		var foundCount, foundOnceCount float64
+		for seed := range trialCount {
+			m.resetFaults()
+			watcher := m.startMonitor(uint64(seed))
+			expectStatus(t, watcher, StatusSaved)
+			if seed == 0 {
+				t.Logf("a round challenges %d records, and downloads %d blocks and %d tiles",
+					m.challengedCount.Load(), m.blockDownloadCount.Load(), m.tileDownloadCount.Load())
+			}
+			m.markHolders(m.isDown, m.getBlock(seed))
+			m.isRepaired = true
+			foundCount += convertBool(watcher.RunRound(t.Context()).Status == StatusLost)
+			foundOnceCount += convertBool(m.startMonitor(uint64(seed)).RunRound(t.Context()).Status == StatusLost)
+		}
+		t.Logf("of %d repaired losses, the next round finds %v, and a new monitor's first round %v",
+			trialCount, foundCount, foundOnceCount)
+		if foundCount < 0.9*trialCount {
+			t.Error("the next round finds under 90% of the losses")
+		}
+	})
 }
