@@ -48,6 +48,8 @@ type fakeMesh struct {
 	stateError               error
 	// refusesBlocks makes every download of a block fail.
 	refusesBlocks bool
+	// flags are those of every node.
+	flags wire.Flags
 
 	challengedCount, blockDownloadCount, tileDownloadCount atomic.Int64
 }
@@ -158,7 +160,7 @@ func (m *fakeMesh) RequestReport(_ context.Context, peer wire.Contact) (wire.Pon
 		return wire.Pong{}, transport.ErrTimeout
 	}
 	pong := wire.Pong{
-		Status: wire.Status{Radius: placement.MaxRadius, Uptime: 1000},
+		Status: wire.Status{Radius: placement.MaxRadius, Uptime: 1000, Flags: m.flags},
 		Report: &wire.NodeReport{CapacityBytes: nodeCapacity, UsedBytes: nodeCapacity / 4, Release: "v1"},
 	}
 	if m.isEmpty[index] {

@@ -7,11 +7,13 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/audit"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
@@ -23,9 +25,15 @@ func runWithMesh(t *testing.T, test func(*testing.T, *fakeMesh)) {
 	testmesh.Run(t, func(t *testing.T, _ *testmesh.Mesh) { test(t, newFakeMesh(t, testNodeCount, testBlockCount)) })
 }
 
+// runRound also waits for the pings that a poll abandons, because they read the fakeMesh.
+func runRound(t *testing.T, watcher *Monitor) *Report {
+	defer synctest.Wait()
+	return watcher.RunRound(t.Context())
+}
+
 func expectStatus(t *testing.T, watcher *Monitor, expected Status) *Report {
 	t.Helper()
-	report := watcher.RunRound(t.Context())
+	report := runRound(t, watcher)
 	if report.Status != expected {
 		t.Fatalf("status is %s, expected %s:\n%v", report.Status, expected, report)
 	}
@@ -192,6 +200,18 @@ func TestCutOffMonitorReportsNeitherLossNorHealth(t *testing.T) {
 	})
 }
 
+// The loss of a whole region can make the remaining nodes count too few peers.
+func TestOwnCountOutweighsCutOffFlags(t *testing.T) {
+	runWithMesh(t, func(t *testing.T, m *fakeMesh) {
+		m.config.ExpectedSize.NodeCount = testNodeCount
+		m.markHolders(m.isDown, m.getBlock(5))
+		m.flags = wire.FlagCutOff
+		expectStatus(t, m.startMonitor(1), StatusLost)
+		m.config.ExpectedSize.NodeCount = 0
+		expectStatus(t, m.startMonitor(1), StatusCutOff)
+	})
+}
+
 func TestFalseClaimsHideNoLoss(t *testing.T) {
 	runWithMesh(t, func(t *testing.T, m *fakeMesh) {
 		m.markHolders(m.isDown, m.getBlock(5))
@@ -211,7 +231,7 @@ func TestRegionOfLiarsIsNotSaved(t *testing.T) {
 		m.markHolders(m.isLiar, m.getBlock(5))
 		watcher := m.startMonitor(1)
 		for range 3 {
-			if report := watcher.RunRound(t.Context()); report.LostCount+report.UnreadableCount == 0 {
+			if report := runRound(t, watcher); report.LostCount+report.UnreadableCount == 0 {
 				t.Fatalf("expected lost or unreadable records:\n%v", report)
 			}
 		}
@@ -246,14 +266,15 @@ func TestProductionSize(t *testing.T) {
 			m.resetFaults()
 			watcher := m.startMonitor(uint64(seed))
 			expectStatus(t, watcher, StatusSaved)
-			if seed == 0 {
-				t.Logf("a round challenges %d records, and downloads %d blocks and %d tiles",
-					m.challengedCount.Load(), m.blockDownloadCount.Load(), m.tileDownloadCount.Load())
+			for roundIndex := 0; seed == 0 && roundIndex < 2; roundIndex++ {
+				t.Logf("round %d challenges %d records, and downloads %d blocks and %d tiles", roundIndex,
+					m.challengedCount.Swap(0), m.blockDownloadCount.Swap(0), m.tileDownloadCount.Swap(0))
+				expectStatus(t, watcher, StatusSaved)
 			}
 			m.markHolders(m.isDown, m.getBlock(seed))
 			m.isRepaired = true
-			foundCount += convertBool(watcher.RunRound(t.Context()).Status == StatusLost)
-			foundOnceCount += convertBool(m.startMonitor(uint64(seed)).RunRound(t.Context()).Status == StatusLost)
+			foundCount += convertBool(runRound(t, watcher).Status == StatusLost)
+			foundOnceCount += convertBool(runRound(t, m.startMonitor(uint64(seed))).Status == StatusLost)
 		}
 		t.Logf("of %d repaired losses, the next round finds %v, and a new monitor's first round %v",
 			trialCount, foundCount, foundOnceCount)

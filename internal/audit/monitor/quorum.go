@@ -32,11 +32,12 @@ func (q *quorumTracker) selectPanel(listed []crawl.Node) population.Panel {
 	return population.SelectPanel(listed, q.limits)
 }
 
+// hasQuorum ignores the nodes' own wire.FlagCutOff once a size is known. The loss of a whole region can set it.
 func (q *quorumTracker) hasQuorum(poll population.Poll) bool {
 	if q.peakCount == 0 && !poll.MatchesStatedSize(q.expectedSize) {
 		return false
 	}
-	return poll.HasQuorum(max(poll.EstimateMeshSize(), q.peakCount))
+	return placement.HasQuorum(poll.CountReached(), max(poll.EstimateMeshSize(), q.peakCount, 1))
 }
 
 // observePoll records a poll that had a quorum.

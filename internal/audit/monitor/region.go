@@ -16,6 +16,8 @@ const (
 	minKeptRegionSize, maxKeptRegionSize = 5, 24
 	// A region is suspect if it has kept under this share of its nodes, or has under this share of the mean.
 	suspectShare = 0.5
+	// Random IDs leave 4% of the regions that sparse. After the first round, the mean counts with this weight.
+	laterMeanWeight = 0.5
 )
 
 // grid divides the ID space into regions: the subtrees whose IDs share their first depth bits.
@@ -56,9 +58,13 @@ func (g grid) listSuspectRegions(previous, current []crawl.Node) (suspects []int
 	})
 	previousCounts := g.countNodes(previous)
 	remainingCounts := g.countNodes(remaining)
+	meanCount := float64(len(current)) / float64(g.countRegions())
+	if len(previous) > 0 {
+		meanCount *= laterMeanWeight
+	}
 	shares := make([]float64, g.countRegions())
 	for region, nodeCount := range g.countNodes(current) {
-		shares[region] = float64(nodeCount*g.countRegions()) / float64(len(current))
+		shares[region] = float64(nodeCount) / meanCount
 		if previousCounts[region] > 0 {
 			shares[region] = min(shares[region], float64(remainingCounts[region])/float64(previousCounts[region]))
 		}

@@ -20,7 +20,7 @@ const (
 	unplacedBlockCount = 10
 	// newestBlockCount blocks are in every sample, because a fault of publishing is in no one region.
 	newestBlockCount = 16
-	// maxInspectedCount bounds the records that a round challenges beyond its sample: 256 regions of 64.
+	// maxInspectedCount bounds the records of the suspect regions, and those of the short ones: 256 regions of 64.
 	maxInspectedCount = 16384
 )
 
@@ -88,6 +88,7 @@ func (r *round) countSample(ctx context.Context) error {
 	if err := r.observeRecords(ctx, sample); err != nil {
 		return err
 	}
+	r.inspectedCount = 0
 	if err := r.observeRecords(ctx, r.inspectRegions(r.listShortRegions())); err != nil {
 		return err
 	}
