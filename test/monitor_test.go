@@ -44,7 +44,7 @@ func waitForMonitorStatus(t *testing.T, watcher devnet.Process, expected string)
 // F316: nothing told the operator when all holders of a region were destroyed.
 func TestMonitorNamesLostRangesUntilTheyAreRepublished(t *testing.T) {
 	t.Parallel()
-	const nodeCount, blockCount, lostNumber = 64, 300, 123
+	const nodeCount, blockCount = 64, 300
 	mesh := harness.StartDevnet(t, append(formatStaticFlags(nodeCount, blockCount), "--monitor")...)
 	watcher := mesh.LoadManifest(t).SelectRole(devnet.RoleMonitor)[0]
 	waitForMonitorStatus(t, watcher, "saved")
@@ -53,7 +53,14 @@ func TestMonitorNamesLostRangesUntilTheyAreRepublished(t *testing.T) {
 		t.Errorf("got %+v for a healthy mesh of %d nodes", report, nodeCount)
 	}
 
-	holders := locateHolders(t, mesh, lostNumber, 16)
+	// Without 26 nodes, the monitor could not tell a loss from a partition.
+	const maxHolderCount = 22
+	lostNumber := uint64(0)
+	holders := locateHolders(t, mesh, int(lostNumber), 16)
+	for len(holders) > maxHolderCount {
+		lostNumber++
+		holders = locateHolders(t, mesh, int(lostNumber), 16)
+	}
 	harness.Kill(t, append(holders, watcher)...)
 	for _, holder := range holders {
 		requireNoError(t, os.RemoveAll(holder.DataDirectory))
@@ -61,18 +68,20 @@ func TestMonitorNamesLostRangesUntilTheyAreRepublished(t *testing.T) {
 	restarted := harness.StartArgv(t, append(watcher.Argv, "--interval", "1s")...)
 	t.Cleanup(func() { t.Logf("the latest report is %+v", report) })
 	report = runMonitorOnce(t, mesh, 1)
-	named := units.BlockRange{First: blockCount}
 	isNamed := false
 	for _, text := range report.LostRanges {
 		first, last, err := units.ParseBlockRange(text)
 		requireNoError(t, err)
-		named = units.BlockRange{First: min(named.First, first), Last: max(named.Last, last)}
 		isNamed = isNamed || first <= lostNumber && lostNumber <= last
 	}
 	if !isNamed || *report.MinCopies != 0 {
 		t.Fatalf("got %+v, expected the loss of block %d", report, lostNumber)
 	}
 	report = waitForMonitorStatus(t, watcher, "lost")
+	first, _, err := units.ParseBlockRange(report.LostRanges[0])
+	requireNoError(t, err)
+	_, last, err := units.ParseBlockRange(report.LostRanges[len(report.LostRanges)-1])
+	requireNoError(t, err)
 	t.Run("page", func(t *testing.T) {
 		page := harness.StartArgv(t, testfixture.FindProgram(t, "chromium"), "--headless", "--no-sandbox", "--dump-dom",
 			"--user-data-dir="+filepath.Join(t.TempDir(), "profile"), "http://"+watcher.Address).Wait(t).Stdout
@@ -84,7 +93,9 @@ func TestMonitorNamesLostRangesUntilTheyAreRepublished(t *testing.T) {
 		}
 	})
 
-	harness.MustRun(t, "bridge", "--network", mesh.NetworkFile, "--range", named.String())
+	// The bridge places the blocks also while it lacks the quorum to call them saved.
+	named := units.BlockRange{First: first, Last: last}
+	harness.Start(t, "bridge", "--network", mesh.NetworkFile, "--range", named.String())
 	harness.WaitUntil(t, "the loss clears", func() bool {
 		err := devnet.FetchStatus(t.Context(), watcher.StatusURL(), &report)
 		return err == nil && report.MinCopies != nil && len(report.LostRanges) == 0
