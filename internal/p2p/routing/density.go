@@ -74,10 +74,15 @@ func (t *Table) measureDensity(now time.Time) wire.Density {
 
 // sumWithoutCrowds extrapolates the sum of Poisson counts from those that are
 // at most about 4 standard deviations above the median. It sorts cellCounts.
+// The median omits empty cells, so that the survivors of an outage of adjacent nodes are no crowd.
 func sumWithoutCrowds(cellCounts []int) int {
 	const maxDeviationCount = 4
 	slices.Sort(cellCounts)
-	median, sum, includedCount := getLowerMedian(cellCounts), 0, 0
+	emptyCount, _ := slices.BinarySearch(cellCounts, 1)
+	if emptyCount == len(cellCounts) {
+		return 0
+	}
+	median, sum, includedCount := getLowerMedian(cellCounts[emptyCount:]), 0, 0
 	for _, count := range cellCounts {
 		if excess := max(0, count-median); excess*excess <= maxDeviationCount*maxDeviationCount*(median+2) {
 			sum, includedCount = sum+count, includedCount+1
