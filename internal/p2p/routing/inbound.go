@@ -11,6 +11,9 @@ import (
 // A peer's Pong names the session in which it sends its own requests. A fresh ping in that session
 // is thus as authentic as a Pong, and one exchange serves both sides. See journal/background-cost.md.
 
+// maxUptimeLag covers the rounding of two uptimes, a queue of 1 s, and the drift of two clocks in an hour.
+const maxUptimeLag = 3 * time.Second
+
 // getContactTime returns when the peer last showed its status, in an answer or in an authenticated ping.
 func (p *Peer) getContactTime() time.Time {
 	if p.lastPingTime.After(p.LastSeen) {
@@ -19,13 +22,23 @@ func (p *Peer) getContactTime() time.Time {
 	return p.LastSeen
 }
 
-// recordPing adopts the status in a ping from sender in the session with sessionKey.
+// isCurrentUptime reports whether a status with uptime is neither a replay nor a delayed one. A far
+// peer pings too seldom to have a token, which would show that too.
+func (p *Peer) isCurrentUptime(uptime uint32, now time.Time) bool {
+	increase := (time.Duration(uptime) - time.Duration(p.Status.Uptime)) * time.Second
+	return increase > 0 && increase >= now.Sub(p.getContactTime())-maxUptimeLag
+}
+
+// recordPing adopts the status in the ping that is request.
 // It returns false, and changes nothing, if only an answer to a probe can settle that status.
-func (t *Table) recordPing(sender wire.Contact, sessionKey [32]byte, status wire.Status, now time.Time) bool {
+func (t *Table) recordPing(sender wire.Contact, request *transport.Request, status wire.Status, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	peer := t.findPeer(sender)
-	if peer == nil || peer.Contact != sender || !peer.DownSince.IsZero() || peer.sessionKey != sessionKey {
+	if peer == nil || peer.Contact != sender || !peer.DownSince.IsZero() || peer.sessionKey != request.SessionKey {
+		return false
+	}
+	if !request.IsValidated && (request.From != peer.Address || !peer.isCurrentUptime(status.Uptime, now)) {
 		return false
 	}
 	// Datagrams can overtake each other, and only the uptime orders them.
@@ -49,7 +62,7 @@ func (t *Table) recordPing(sender wire.Contact, sessionKey [32]byte, status wire
 // The caller must answer with a status that it takes afterwards, because that replaces an announcement.
 func (p *Prober) ObservePing(sender wire.Contact, ping *wire.Ping, request *transport.Request) bool {
 	now := time.Now()
-	if !request.IsValidated || !p.table.recordPing(sender, request.SessionKey, ping.Status, now) {
+	if !p.table.recordPing(sender, request, ping.Status, now) {
 		return false
 	}
 	p.mutex.Lock()
