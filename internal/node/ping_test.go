@@ -65,7 +65,9 @@ func TestPaddedPingEarnsProbeWithinAmplificationLimit(t *testing.T) {
 				testmesh.RequireNoError(t, err)
 				time.Sleep(time.Minute)
 			})
-			captured = slices.DeleteFunc(captured, func(sent testmesh.Datagram) bool { return sent.To != victim.Address })
+			captured = slices.DeleteFunc(captured, func(sent testmesh.Datagram) bool {
+				return sent.To != victim.Address
+			})
 			expectedCount := 1
 			if replyLimit == routing.IntroductionReplyLimit {
 				expectedCount += liveness.PingsPerProbe
@@ -74,7 +76,8 @@ func TestPaddedPingEarnsProbeWithinAmplificationLimit(t *testing.T) {
 			for _, sent := range captured {
 				// A node that stalls sends the most pings.
 				if worstSize := (liveness.MaxPingsPerProbe + 1) * len(sent.Data); worstSize > replyLimit {
-					t.Errorf("a datagram of %d bytes allows %d bytes in all, expected at most %d", len(sent.Data), worstSize, replyLimit)
+					t.Errorf("a datagram of %d bytes allows %d bytes in all, expected at most %d",
+						len(sent.Data), worstSize, replyLimit)
 				}
 			}
 		})

@@ -42,7 +42,9 @@ func (b *batch) free() {
 }
 
 // splitIntoRuns is like findRuns, and passes a copy of each run.
-func (b batch) splitIntoRuns(maxSpan time.Duration, pass passFunction, emit func(time.Duration, *batch)) (runCount int) {
+func (b batch) splitIntoRuns(
+	maxSpan time.Duration, pass passFunction, emit func(time.Duration, *batch),
+) (runCount int) {
 	b.findRuns(maxSpan, pass, func(due time.Duration, start, end int) {
 		emit(due, b.cloneRange(start, end))
 		runCount++

@@ -87,7 +87,8 @@ func (s *sendingSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 	if segmentSize <= 0 || segmentSize > len(data) {
 		segmentSize = max(len(data), 1)
 	}
-	b := batch{data: data, segmentSize: segmentSize, peer: to, overhead: netsim.GetUDPOverhead(to.Addr()), deliver: s.deliver}
+	b := batch{data: data, segmentSize: segmentSize, peer: to, deliver: s.deliver}
+	b.overhead = netsim.GetUDPOverhead(to.Addr())
 	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
 	switch {

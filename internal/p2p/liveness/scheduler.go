@@ -320,9 +320,11 @@ func (s *Scheduler) takeContact(class Class, now time.Time) (contact wire.Contac
 	return contact, class != ClassReferred || s.table.NeedsContact(contact, now)
 }
 
-// countRequiredPings returns 1 for the routine retry of a peer whose failure changes nothing. A partner's starts repair.
+// countRequiredPings returns 1 for the routine retry of a peer whose failure changes nothing.
+// That of a partner starts repair.
 func countRequiredPings(peer Peer, class Class, now time.Time) int {
-	if class == ClassDown && !peer.IsPartner && !peer.DownSince.IsZero() && now.Sub(peer.DownSince) >= singlePingDowntime {
+	isLongDown := !peer.DownSince.IsZero() && now.Sub(peer.DownSince) >= singlePingDowntime
+	if class == ClassDown && !peer.IsPartner && isLongDown {
 		return 1
 	}
 	return PingsPerProbe

@@ -298,10 +298,12 @@ func TestRoutineRetryOfLongSilentPeerIsOnePing(t *testing.T) {
 		"introduced":      {singlePingDowntime, false, ClassIntroduced, PingsPerProbe},
 	} {
 		s := newSimulation(1, answerRange(0, 0))
-		s.peers[0] = Peer{Contact: newContact(0), IsPartner: testCase.isPartner, DownSince: s.now.Add(-testCase.downtime)}
+		s.peers[0] = Peer{Contact: newContact(0), IsPartner: testCase.isPartner}
+		s.peers[0].DownSince = s.now.Add(-testCase.downtime)
 		s.enqueueRange(0, 1, testCase.class)
 		if s.advanceClock(time.Minute); s.pingCount != testCase.expectedCount || s.timeoutCount != 1 {
-			t.Errorf("%s: %d pings and %d timeouts, expected %d and 1", name, s.pingCount, s.timeoutCount, testCase.expectedCount)
+			t.Errorf("%s: %d pings and %d timeouts, expected %d and 1",
+				name, s.pingCount, s.timeoutCount, testCase.expectedCount)
 		}
 	}
 }

@@ -124,7 +124,8 @@ func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
 		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.findSeeds(request.Target))
 		// Any member of a bucket knows the others.
 		bitCount := table.countBucketBits(request.Target)
-		contacts := slices.DeleteFunc(d.lookUpCandidates(ctx, seeds, &request, 1, bitCount), func(contact wire.Contact) bool {
+		contacts := d.lookUpCandidates(ctx, seeds, &request, 1, bitCount)
+		contacts = slices.DeleteFunc(contacts, func(contact wire.Contact) bool {
 			return placement.CountCommonBits(contact.Position, request.Target) < bitCount
 		})
 		selected, unselected := table.selectCandidates(contacts, time.Now())

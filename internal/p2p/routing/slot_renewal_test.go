@@ -18,7 +18,9 @@ func TestSlotReferralsRenewFewPeersAndNameFreshOnes(t *testing.T) {
 		peer.minRoundTrip.value = time.Duration(1+peer.Position%3) * 80 * time.Millisecond
 	}
 	var renewalCount, namedCount, staleCount int
-	for now := startTime.Add(maxSlotStatusAge); now.Sub(startTime) < maxSlotStatusAge+duration; now = now.Add(time.Second) {
+	const secondCount = int(duration / time.Second)
+	for second := range secondCount {
+		now := startTime.Add(maxSlotStatusAge + time.Duration(second)*time.Second)
 		for slot := range wire.SlotCount {
 			selected, stale := table.SelectSlotPeers(slot, math.MaxUint64, count, now)
 			namedCount += len(selected)
@@ -35,7 +37,7 @@ func TestSlotReferralsRenewFewPeersAndNameFreshOnes(t *testing.T) {
 	}
 	rate := float64(renewalCount) / duration.Seconds()
 	t.Logf("%.2f renewals per second; %d of %d named peers were stale", rate, staleCount, namedCount)
-	if rate > maxRenewalRate || staleCount > namedCount/100 || namedCount != int(duration.Seconds())*wire.SlotCount*count {
+	if rate > maxRenewalRate || staleCount > namedCount/100 || namedCount != secondCount*wire.SlotCount*count {
 		t.Errorf("expected at most %g renewals per second, full referrals, and 1%% of them stale", maxRenewalRate)
 	}
 }

@@ -75,7 +75,8 @@ func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Cont
 }
 
 // SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber
-// on, nearest first, and among equals those with a fresh status. It also returns the peers whose status should be renewed.
+// on, nearest first, and among equals those with a fresh status.
+// It also returns the peers whose status should be renewed.
 func (t *Table) SelectSlotPeers(
 	slot int, firstNumber uint64, count int, now time.Time,
 ) (selected []wire.SlotPeer, stale []wire.Contact) {

@@ -348,7 +348,8 @@ func (t *Table) walkPrefix(target uint64, bitCount int) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		start, end := findPrefixRange(len(t.positions), t.getPosition, target, bitCount)
 		positions := t.positions[start:end]
-		for index := range placement.WalkClosest(len(positions), func(index int) uint64 { return positions[index] }, target) {
+		getPosition := func(index int) uint64 { return positions[index] }
+		for index := range placement.WalkClosest(len(positions), getPosition, target) {
 			if !yield(t.peers[start+index]) {
 				return
 			}
