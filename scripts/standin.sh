@@ -22,10 +22,12 @@ readonly preparation_seconds=12
 # as many more. An outage silences the first silenced_stable_count of each.
 readonly entry_count=8 silenced_stable_count=3
 readonly coordinator_port=8500 entry_port=8600 first_signer_port=8700 signer_count=4
-# Only this share of the hosts, the fastest, run clients, signers and bridges. All run nodes.
+# Only this share of the hosts run signers and bridges, and as many run clients. All run nodes.
 readonly fast_percent=75
-# Bridges claim whole chunks. The last ones take about an eighth of the publishing time.
-readonly chunks_per_bridge=8 max_bridge_failures=3
+# The newest blocks are published first, so that nodes have their recent headers and slots when a load starts.
+readonly newest_block_count=8192
+# Bridges claim parts of the ID space. The last ones take about an eighth of the publishing time.
+readonly parts_per_bridge=8 max_bridge_failures=3
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
 readonly node_niceness=10
 
@@ -64,7 +66,7 @@ run_plan() {
   nuvola network init --dir "$plan_directory" "${signer_flags[@]}"
   echo "$1 $2 $3 $4 $(format_time -1) ${LIVE_BLOCK_SIZE:-200kB} ${LINK:-reference}" >"$plan_directory/parameters"
   load_plan
-  nuvola-lab host split "${ledger_flags[@]}" --ranges $(($(count_fast_hosts "$1") * chunks_per_bridge)) >"$plan_directory/ranges"
+  nuvola-lab host link "${ledger_flags[@]}"
 }
 
 # Takes the method, the path and flags of curl.
@@ -130,13 +132,14 @@ start_service() {
 }
 
 start_coordinator() {
-  local ranges
-  mapfile -t ranges <"$plan_directory/ranges"
   mkdir -p "$work_directory/results"
   nohup nuvola-lab host coordinate --listen "$address:$coordinator_port" --results "$work_directory/results" \
-    --hosts "$host_count" --bridges "$(count_fast_hosts "$host_count")" "${ranges[@]}" >>"$work_directory/log" 2>&1 &
+    --hosts "$host_count" --bridges "$(count_fast_hosts "$host_count")" >>"$work_directory/log" 2>&1 &
   echo $! >"$work_directory/coordinator.pid"
 }
+
+# Prints the index, from 0, of the line $1 in the file $2.
+find_rank() { awk -v line="$1" '$0 == line { print NR - 1; found = 1 } END { exit !found }' "$2"; }
 
 # All hosts measure at once, because those that share a physical machine slow each other.
 rank_hosts() {
@@ -146,7 +149,7 @@ rank_hosts() {
   wait_for_hosts speed "$speed $address"
   sort -rn <<<"$barrier_text" >"$work_directory/speeds"
   mapfile -t addresses < <(cut -d ' ' -f 2 "$work_directory/speeds")
-  host_index=$(($(grep -nxF "$speed $address" "$work_directory/speeds" | cut -d : -f 1) - 1))
+  host_index=$(find_rank "$speed $address" "$work_directory/speeds")
   echo "$address $coordinator_address $speed $host_index $(count_fast_hosts ${#addresses[@]})" >"$work_directory/host"
   jq --argjson blocks "$block_count" '.block_count_hint = $blocks | $ARGS.positional as $hosts |
     .signer_urls |= (to_entries | map(.key as $index | .value | sub("127.0.0.1"; $hosts[$index % ($hosts | length)])))' \
@@ -188,30 +191,44 @@ start_services() {
   if ((host_index == 0)); then start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"; fi
 }
 
-# Ends once every range is saved. A bridge stops when others have saved its range.
-publish_ranges() {
-  local range pid failure_count=0
-  is_fast || return 0
-  while ((failure_count < max_bridge_failures)) && range=$(call_coordinator POST ranges) && [[ $range ]]; do
-    echo "$EPOCHSECONDS claimed $range"
-    rm -rf "$work_directory/fleet/data/bridge-1"
-    start_service bridge bridge-1 --link "$bridge_link" --range "$range"
+# Prints each range of blocks to publish, and its number of parts.
+list_ranges() {
+  local old_count=$((block_count > newest_block_count ? block_count - newest_block_count : 0))
+  echo "$old_count-$((block_count - 1)) $fast_count"
+  if ((old_count > 0)); then echo "0-$((old_count - 1)) $((fast_count * parts_per_bridge))"; fi
+}
+
+# Ends once all $2 parts of range $1 are saved. A bridge stops when others have saved its part.
+publish_range() {
+  local part pid failure_count=0
+  while ((failure_count < max_bridge_failures)) && part=$(call_coordinator POST "queues/$1/$2") && [[ $part ]]; do
+    echo "$EPOCHSECONDS claimed $part of $1"
+    start_service bridge bridge-1 --link "$bridge_link" --range "$1" --part "$part"
     pid=$!
-    while kill -0 "$pid" 2>/dev/null && [[ $(call_coordinator GET "ranges/$range") == unsaved ]]; do sleep 1; done
+    while kill -0 "$pid" 2>/dev/null && [[ $(call_coordinator GET "queues/$1/$part") == unsaved ]]; do sleep 1; done
     if kill "$pid" 2>/dev/null; then
       wait "$pid" || true
     elif wait "$pid"; then
-      echo "$EPOCHSECONDS $(call_coordinator PUT "ranges/$range") $range"
+      echo "$EPOCHSECONDS $(call_coordinator PUT "queues/$1/$part") $part of $1"
     else
       failure_count=$((failure_count + 1))
     fi
-  done >"$result_directory/ranges"
+  done
+}
+
+publish_ledger() {
+  local range part_count
+  is_fast || return 0
+  while read -r range part_count; do publish_range "$range" "$part_count"; done < <(list_ranges) >"$result_directory/claims"
 }
 
 check_ledger_saved() {
-  [[ $(call_coordinator GET "ranges/0-$((block_count - 1))") == saved ]] && return
-  echo "the ledger is not saved; see fleet/logs/bridge-1.log" >&2
-  return 1
+  local range part_count
+  while read -r range part_count; do
+    [[ $(call_coordinator GET "queues/$range/0-$((part_count - 1))/$part_count") == saved ]] && continue
+    echo "blocks $range are not saved; see fleet/logs/bridge-1.log" >&2
+    return 1
+  done < <(list_ranges)
 }
 
 run_start() {
@@ -222,7 +239,7 @@ run_start() {
   create_nodes "${@:3}"
   run_phase join start_nodes
   start_services
-  run_phase publish publish_ranges
+  run_phase publish publish_ledger
   check_ledger_saved
 }
 
@@ -254,8 +271,15 @@ take_census() {
 
 run_census() { run_phase "$1" take_census "${@:2}"; }
 
+has_clients() { ((steal_rank < fast_count)); }
+
 # Sets load_start to the first multiple of 10 s that leaves time to prepare, and names the files of a replay.
+# It ranks the hosts by the share of their time that has been stolen, which predicts a late load generator better than speed.
 schedule_load() {
+  local key
+  key="$(awk '$1 == "cpu" { for (i = 2; i <= 9; i++) total += $i; print int(100 * $9 / total) }' /proc/stat) $host_index"
+  wait_for_hosts "${result_directory##*/}-steal" "$key"
+  steal_rank=$(find_rank "$key" <(sort -k 1,1n -k 2,2n <<<"$barrier_text"))
   load_start=$(((barrier_time + preparation_seconds + 9) / 10 * 10))
   start_flags=(--start-at "$(format_time "$load_start")")
   trace=$result_directory.trace.jsonl
@@ -294,7 +318,7 @@ apply_load() {
     silence_nodes $((load_start + fault_offset)) && take_census &
     fault_pid=$!
   fi
-  if is_fast; then
+  if has_clients; then
     write_trace "$rate" --warm-up "${warm_up_seconds}s" --duration "${seconds}s" "${@:4}"
     replay_trace --fault-at "${fault_offset}s"
     nice nuvola-lab host reduce "${start_flags[@]}" --fault-at "${fault_offset}s" "$history" >"$result_directory/latencies.json"
@@ -313,7 +337,7 @@ run_load() {
 apply_triggers() {
   local rate=$1 node_core_count=$2 plan_flags=("${@:3}") replay_pid=
   schedule_load
-  if is_fast; then
+  if has_clients; then
     write_trace "$rate" --warm-up "${warm_up_seconds}s" "${plan_flags[@]}"
     (taskset --cpu-list --pid "$node_core_count-$(($(nproc) - 1))" "$BASHPID" >&2 && replay_trace --control "$work_directory/fleet/replay-0") &
     replay_pid=$!
@@ -332,7 +356,7 @@ run_recovery() { run_phase "$1" apply_triggers "${@:2}"; }
 apply_crowd() {
   schedule_load
   start_background silence_nodes $((load_start + 5))
-  if is_fast; then
+  if has_clients; then
     write_trace "$1" --warm-up 5s --duration 8s --recent-share 0 --whole-block \
       --flash-rate "$(divide_rate "$2")" --flash-duration 3s --hot-block "$3" --hot-from 2s "${@:4}"
     replay_trace

@@ -17,7 +17,7 @@ import (
 
 func newHostCommand() *cobra.Command {
 	command := &cobra.Command{Use: "host", Short: "Run the steps of a test on many hosts; see scripts/standin.sh"}
-	command.AddCommand(newSplitCommand(), newMonitorCommand(), newSettleCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand(),
+	command.AddCommand(newLinkCommand(), newMonitorCommand(), newSettleCommand(), newChurnCommand(), newSilenceCommand(), newCensusCommand(), newReduceCommand(), newMergeCommand(),
 		newInjectCommand(), newTimelineCommand(), newJudgeCommand(), newBlockProbeCommand(), newSpeedCommand(), newJoinedCommand(), newCoordinateCommand())
 	return command
 }
@@ -47,14 +47,10 @@ func bindLedger(command *cobra.Command, run func(ledger source.Source, blockCoun
 	return command
 }
 
-func newSplitCommand() *cobra.Command {
-	command := &cobra.Command{Use: "split", Short: "Print block ranges of similar publishing cost", Args: cobra.NoArgs}
-	rangeCount := command.Flags().Uint64("ranges", 1, "print `N` ranges")
+func newLinkCommand() *cobra.Command {
+	command := &cobra.Command{Use: "link", Short: "Fill the --hash-cache of a synthetic ledger", Args: cobra.NoArgs}
 	return bindLedger(command, func(ledger source.Source, blockCount uint64) error {
-		ranges, err := multihost.SplitLedger(command.Context(), ledger, blockCount, *rangeCount)
-		for _, blockRange := range ranges {
-			fmt.Fprintln(command.OutOrStdout(), blockRange)
-		}
+		_, _, err := ledger.ReadHashes(command.Context(), 0, int(blockCount))
 		return err
 	})
 }

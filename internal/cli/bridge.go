@@ -17,6 +17,7 @@ func NewBridgeCommand(hooks *Hooks) *cobra.Command {
 With --range A-B the bridge exits once those blocks are saved; otherwise it
 follows the source. With --data-dir it resumes where it stopped; otherwise it
 offers every block again, and nodes accept those that they lack.
+Bridges with --part 0/N to N-1/N share one range; it is saved once all have exited with 0.
 For a devnet's network file, the source flags default to that devnet's.
 
 A bridge that reaches under 60% of the mesh is cut off: it sends blocks, but
@@ -30,6 +31,7 @@ needs --expected-nodes.`,
 	networkFlag, sourceFlags := AddNetworkFlag(command), AddSourceFlags(command)
 	blocks := units.BlockRange{Last: units.NoLastBlock}
 	command.Flags().Var(&blocks, "range", "inclusive range of blocks to publish; A- follows the source from block A")
+	command.Flags().Var(&config.Part, "part", "publish only part I, or parts I-J, of N equal parts of the ID space, counted from 0")
 	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "directory of the bridge's cursor")
 	addExpectedNodesFlag(command, &config.ExpectedNodeCount)
 	addMetricsFlag(command, &config.MetricsListen, "none")

@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/scrape"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
@@ -96,28 +95,6 @@ func TestMergeCountsCopiesAndWeighsHostsByNodes(t *testing.T) {
 		path := writeLines(t, second, "census.json", invalid)
 		if _, err := Merge([]string{first, second}); err == nil || !strings.Contains(err.Error(), path) {
 			t.Errorf("census %+v: error is %v, expected one that names the file", invalid, err)
-		}
-	}
-}
-
-func TestSplitLedgerCoversEveryBlockOnce(t *testing.T) {
-	const blockCount = 1001
-	ledger, err := synthetic.Open(synthetic.Config{BlockCount: blockCount, BlockSize: 2000, LiveBlockSize: 2000})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer ledger.Close()
-	for _, rangeCount := range []uint64{1, 7, blockCount} {
-		ranges, err := SplitLedger(t.Context(), ledger, blockCount, rangeCount)
-		var next uint64
-		for _, blockRange := range ranges {
-			if blockRange.First != next || blockRange.Last < next {
-				t.Fatalf("range is %v, expected one from block %d", blockRange, next)
-			}
-			next = blockRange.Last + 1
-		}
-		if err != nil || next != blockCount || uint64(len(ranges)) != rangeCount {
-			t.Errorf("%d of %d ranges end at block %d, with error %v", len(ranges), rangeCount, next, err)
 		}
 	}
 }

@@ -44,7 +44,7 @@ type descriptor struct {
 	tile *fullTile
 }
 
-// describeClaims finishes, and omits, the claims whose tile is not available.
+// describeClaims finishes, and omits, the claims whose tile is not available, and those outside f.Part.
 func (f *feeder) describeClaims(ctx context.Context, claims []*claim) ([]descriptor, error) {
 	descriptors, tiles := make([]descriptor, 0, len(claims)), map[uint64]*fullTile{}
 	for _, claimed := range claims {
@@ -66,6 +66,11 @@ func (f *feeder) describeClaims(ctx context.Context, claims []*claim) ([]descrip
 		described.position = content.BlockID(described.blockHash).Position()
 		if claimed.isTile {
 			described.position = content.TileID(claimed.number).Position()
+		}
+		if !f.Part.Contains(described.position) {
+			f.tracker.markSaved(claimed)
+			f.tracker.finishClaim(claimed)
+			continue
 		}
 		descriptors = append(descriptors, described)
 	}

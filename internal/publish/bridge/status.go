@@ -41,6 +41,8 @@ type Status struct {
 	State string
 	// SavedCount and CommittedCount count the blocks of the bridge's range.
 	SavedCount, CommittedCount uint64
+	// Part is set if the bridge publishes only a part. SavedCount then includes the blocks that it has skipped.
+	Part string `json:",omitempty"`
 	// InFlightCount is the blocks and tiles that are being read or sent, saved or not.
 	InFlightCount int
 	// UnindexedCount is the recent blocks whose runs the signers have yet to sign.
@@ -63,6 +65,7 @@ func newWarningLimiter() *rate.Sometimes {
 func (b *bridge) getStatus() Status {
 	status := b.tracker.getStatus()
 	status.Lease = signer.NewLeaseStatus(b.signers.GetPolicy().Lease, time.Now())
+	status.Part = b.Part.String()
 	status.UnindexedCount = b.countUnsignedRuns()
 	current, isCrawled := b.membership.getValue()
 	status.NodeCount, status.ReachedNodeCount, status.KnownNodeCount = len(current.nodes), current.poll.CountReached(), current.rule.knownCount
@@ -104,14 +107,22 @@ func (b *bridge) reportProgress(ctx context.Context) error {
 		samples = append(samples[max(0, len(samples)+1-rateSampleCount):], current)
 	}
 	if last := (sample{b.getStatus(), time.Now()}); last.State != StateStarting {
-		fmt.Fprintf(b.Progress, "%d of %d blocks saved after %v, %.0f blocks/s\n",
-			last.SavedCount, last.CommittedCount, last.time.Sub(first.time).Round(time.Millisecond), computeRate(first, last))
+		fmt.Fprintf(b.Progress, "%s after %v, %.0f blocks/s\n",
+			formatSavedCount(last.Status), last.time.Sub(first.time).Round(time.Millisecond), computeRate(first, last))
 	}
 	return nil
 }
 
+func formatSavedCount(status Status) string {
+	text := fmt.Sprintf("%d of %d blocks saved", status.SavedCount, status.CommittedCount)
+	if status.Part != "" {
+		text += " or outside part " + status.Part
+	}
+	return text
+}
+
 func formatProgress(status Status, blocksPerSecond float64) string {
-	line := fmt.Sprintf("%s: %d of %d blocks saved, %d nodes", status.State, status.SavedCount, status.CommittedCount, status.NodeCount)
+	line := fmt.Sprintf("%s: %s, %d nodes", status.State, formatSavedCount(status), status.NodeCount)
 	if status.State != StatePublishing || blocksPerSecond <= 0 || status.SavedCount >= status.CommittedCount {
 		return line
 	}

@@ -1,8 +1,9 @@
-// Package coordinator is the state that the hosts of a scale test share: barriers, the block ranges that remain
+// Package coordinator is the state that the hosts of a scale test share: barriers, the parts of the ledger that remain
 // to be published, and result files. It stores data and runs nothing. It has no authentication.
 package coordinator
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,16 +15,24 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 )
 
-// maxBodySize is 8 times the census of a host with 1 million records.
-const maxBodySize = 32 << 20
+const (
+	// maxBodySize is 8 times the census of a host with 1 million records.
+	maxBodySize = 32 << 20
+	// maxPartCount is about one part for each node of the largest mesh.
+	maxPartCount = 1 << 16
+)
 
 // Config describes a test.
 type Config struct {
-	HostCount, BridgeCount int
-	// Ranges are consecutive.
-	Ranges []units.BlockRange
+	HostCount   int
+	BridgeCount uint64
 	// Results receives the files STEP/HOST/NAME.
 	Results *os.Root
+}
+
+type queueKey struct {
+	name      string
+	partCount uint64
 }
 
 type server struct {
@@ -32,27 +41,23 @@ type server struct {
 	barriers map[string]*barrier
 	// lastBarrier's hosts are those for which the next barrier waits.
 	lastBarrier *barrier
-	queue       rangeQueue
+	queues      map[queueKey]*partQueue
 }
 
 // NewHandler returns the handler of these requests. A barrier's request is repeated until its body is not empty.
 //
 //	PUT  /barriers/NAME/HOST       arrive with a text, and get the texts of all hosts
-//	POST /ranges                   claim a range; the body is empty once all are saved
-//	PUT  /ranges/A-B               report a range as saved
-//	GET  /ranges/A-B               "saved" or "unsaved"
+//	POST /queues/NAME/N            claim some of N parts; the body is empty once all are saved
+//	PUT  /queues/NAME/I-J/N        report parts as saved
+//	GET  /queues/NAME/I-J/N        "saved" or "unsaved"
 //	PUT  /results/STEP/HOST/NAME   store a file
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, barriers: map[string]*barrier{}}
-	s.queue = rangeQueue{bridgeCount: config.BridgeCount, unclaimedCount: len(config.Ranges)}
-	for _, blockRange := range config.Ranges {
-		s.queue.chunks = append(s.queue.chunks, chunk{BlockRange: blockRange})
-	}
+	s := &server{Config: config, barriers: map[string]*barrier{}, queues: map[queueKey]*partQueue{}}
 	mux := http.NewServeMux()
 	mux.Handle("PUT /barriers/{name}/{host}", s.bindOperation(s.joinBarrier))
-	mux.Handle("POST /ranges", s.bindOperation(s.claimRange))
-	mux.Handle("PUT /ranges/{range}", s.bindOperation(s.accessRange))
-	mux.Handle("GET /ranges/{range}", s.bindOperation(s.accessRange))
+	mux.Handle("POST /queues/{name}/{count}", s.bindOperation(s.accessQueue))
+	mux.Handle("PUT /queues/{name}/{indexes}/{count}", s.bindOperation(s.accessQueue))
+	mux.Handle("GET /queues/{name}/{indexes}/{count}", s.bindOperation(s.accessQueue))
 	mux.Handle("PUT /results/{step}/{host}/{name}", s.bindOperation(s.storeResult))
 	return mux
 }
@@ -87,25 +92,29 @@ func (s *server) joinBarrier(request *http.Request, text []byte) ([]byte, error)
 	return s.barriers[name].addHost(time.Now(), request.PathValue("host"), text), nil
 }
 
-func (s *server) claimRange(*http.Request, []byte) ([]byte, error) {
-	if blockRange, isClaimed := s.queue.claimRange(); isClaimed {
-		return fmt.Appendln(nil, blockRange), nil
-	}
-	return nil, nil
-}
-
-func (s *server) accessRange(request *http.Request, _ []byte) ([]byte, error) {
-	var blockRange units.BlockRange
-	if err := blockRange.Set(request.PathValue("range")); err != nil {
+func (s *server) accessQueue(request *http.Request, _ []byte) ([]byte, error) {
+	var part units.Part
+	if err := part.Set(cmp.Or(request.PathValue("indexes"), "0") + "/" + request.PathValue("count")); err != nil {
 		return nil, err
 	}
-	if request.Method == http.MethodPut {
-		s.queue.markSaved(blockRange)
+	if part.Count > maxPartCount {
+		return nil, fmt.Errorf("part count is %d, expected at most %d", part.Count, maxPartCount)
 	}
-	if s.queue.isSaved(blockRange) {
-		return []byte("saved\n"), nil
+	key := queueKey{request.PathValue("name"), part.Count}
+	if s.queues[key] == nil {
+		s.queues[key] = newPartQueue(s.BridgeCount, part.Count)
 	}
-	return []byte("unsaved\n"), nil
+	switch request.Method {
+	case http.MethodPost:
+		claimed, _ := s.queues[key].claimPart()
+		return []byte(claimed.String()), nil
+	case http.MethodPut:
+		s.queues[key].markSaved(part)
+	}
+	if s.queues[key].isPartSaved(part) {
+		return []byte("saved"), nil
+	}
+	return []byte("unsaved"), nil
 }
 
 func (s *server) storeResult(request *http.Request, content []byte) ([]byte, error) {
