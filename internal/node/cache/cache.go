@@ -6,6 +6,7 @@ package cache
 import (
 	"math"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
@@ -22,13 +23,20 @@ type Cache struct {
 
 	mutex   sync.Mutex
 	size    int
-	entries *simplelru.LRU[content.ID, *Entry]
+	entries *simplelru.LRU[content.ID, *usedEntry]
+}
+
+type usedEntry struct {
+	*Entry
+	useTime time.Time
 }
 
 // New returns a cache of capacity bytes. It always keeps the newest entry, however large.
 func New(capacity int) *Cache {
 	c := &Cache{capacity: capacity}
-	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ content.ID, entry *Entry) { c.size -= entry.GetSize() + entryOverhead })
+	c.entries, _ = simplelru.NewLRU(math.MaxInt, func(_ content.ID, removed *usedEntry) {
+		c.size -= removed.GetSize() + entryOverhead
+	})
 	return c
 }
 
@@ -36,8 +44,25 @@ func New(capacity int) *Cache {
 func (c *Cache) Get(id content.ID) *Entry {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	entry, _ := c.entries.Get(id)
-	return entry
+	found, exists := c.entries.Get(id)
+	if !exists {
+		return nil
+	}
+	found.useTime = time.Now()
+	return found.Entry
+}
+
+// RemoveUnusedSince drops the entries that have been neither added nor returned since instant.
+func (c *Cache) RemoveUnusedSince(instant time.Time) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for {
+		_, oldest, exists := c.entries.GetOldest()
+		if !exists || !oldest.useTime.Before(instant) {
+			return
+		}
+		c.entries.RemoveOldest()
+	}
 }
 
 // Remove drops the entry with the given ID, if there is one.
@@ -59,7 +84,7 @@ func (c *Cache) Add(id content.ID, entry *Entry) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.entries.Remove(id)
-	c.entries.Add(id, entry)
+	c.entries.Add(id, &usedEntry{entry, time.Now()})
 	for c.size += entry.GetSize() + entryOverhead; c.size > c.capacity && c.entries.Len() > 1; {
 		c.entries.RemoveOldest()
 	}

@@ -11,8 +11,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// notificationInterval lets the segments that arrive together share a notification.
-const notificationInterval = 30 * time.Millisecond
+const (
+	// notificationInterval lets the segments that arrive together share a notification.
+	notificationInterval = 30 * time.Millisecond
+	// maxCacheIdleTime exceeds the 90 s after which the same holder can invite the node again.
+	maxCacheIdleTime = 2 * time.Minute
+)
 
 func getPriority(purpose wire.Purpose) uplink.Priority {
 	switch purpose {
@@ -103,5 +107,8 @@ func (s *Server) ServeWatch(ctx context.Context, request *transport.Request, mes
 	}
 }
 
-// ReleaseRecords frees the memory of ended reads. Call it regularly.
-func (s *Server) ReleaseRecords() { s.admission.releaseRecords(time.Now()) }
+// ReleaseRecords frees the memory of ended reads, and of the cached blocks whose crowd has left. Call it regularly.
+func (s *Server) ReleaseRecords() {
+	s.admission.releaseRecords(time.Now())
+	s.filler.RemoveUnusedSince(time.Now().Add(-maxCacheIdleTime))
+}

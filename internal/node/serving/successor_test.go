@@ -88,3 +88,15 @@ func TestCrowdBelowTheTipMovesNoOtherBlock(t *testing.T) {
 		testmesh.RequireEqual(t, "presence of block 1", m.isHeld(1), false)
 	})
 }
+
+func TestCachedBlockStaysOnlyWhileItIsRead(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startCacheMesh(t, mesh, 3)
+		for range 2 {
+			time.Sleep(100 * time.Second)
+			testmesh.RequireEqual(t, "presence of the block between reads", m.isHeld(0), true)
+		}
+		time.Sleep(130 * time.Second)
+		testmesh.RequireEqual(t, "presence of the unread block", m.isHeld(0), false)
+	})
+}
