@@ -64,7 +64,7 @@ A node fills once in 192 s, in which it serves 115 of production's fetches. That
 With 100 nodes and 8 copies the p99 was 1.65 to 1.79 s before, and 1.61 to 2.28 s after. Invitations did the work of a crowd already.
 
 The tip prefetch had the block on every node before a crowd, and reached a p99 of 1.35 s in `scenario tip` ([tip-caching](tip-caching.md)). A slot has a sixteenth of the uplinks,
-so such a crowd now depends on invitations. **Whether `tip` keeps its 2 s is open.** With 120 nodes on a saturated host it missed both before (6.1 s, 184 failures) and after (4.8 s, 134), with the load generator seconds late.
+so such a crowd now depends on invitations. `tip` then missed its 2 s, until [caches followed their crowd](crowds-at-the-tip.md). With 120 nodes on a saturated host it missed both before (6.1 s, 184 failures) and after (4.8 s, 134), with the load generator seconds late.
 
 Tiles are no longer cached after misses either. Production has 82,000, which are read evenly.
 

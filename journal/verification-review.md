@@ -21,7 +21,7 @@ An old holder pushes as many bytes as the index, so a false hint can cost 256 Ki
 Most test ledgers are dated before `ledger.KnownForkTime`. So `MayHaveUnknownFork` was made to return true, with `go test -overlay`. All tests of `fetch`, `replication` and `lab/byzantine` then ran, and those about forgers, slots and items in `slots`, `cache`, `repair` and `client`.
 One failed, as it must: `TestForgedOfferKeepsOnlyVerifiedRecords` expects the ban that F301 removed. Crowds of forgers and slots in which half forge kept their time limits.
 
-A forger's offers reserve nothing after the first failure, because its claims are suspended. It is never banned, though, and can repeat the verification's cost (F353).
+A forger's offers reserve nothing after the first failure, because its claims are suspended. It is never banned, though, and can repeat the verification's cost (F353). Since then, a node bans it once another copy of the block has verified.
 A forger that answers a request for an item with a false block is not banned either, and costs each such fetch a segment. Wrappers around small segments are never relayed.
 
 ## Slots and recent headers

@@ -23,7 +23,8 @@ func TestDisputedOfferBansItsSenderOnceTheBlockVerifies(t *testing.T) {
 		isAnswered(forger, &forged)
 		isAnswered(upgraded, history.Records[testmesh.RehashedNumber])
 		testmesh.RequireEqual(t, "answer to the forger before the proof", isAnswered(forger), true)
-		testmesh.RequireEqual(t, "answer to the honest sender", isAnswered(honest, history.Records[0], history.Records[2]), true)
+		testmesh.RequireEqual(t, "answer to the honest sender",
+			isAnswered(honest, history.Records[0], history.Records[2]), true)
 		testmesh.RequireEqual(t, "answer to the forger", isAnswered(forger), false)
 		testmesh.RequireEqual(t, "answer to the sender of a later fork", isAnswered(upgraded), true)
 	})

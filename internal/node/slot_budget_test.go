@@ -49,7 +49,8 @@ func TestNodeThatIsShortOfItsMonthlyUploadKeepsNoSlotAndCachesNothing(t *testing
 		time.Sleep(5 * time.Second)
 		inviter := mesh.StartPeer(testmesh.Script{})
 		invitation := &wire.Get{Hash: &history.Hashes[later.Number], CacheKey: &inviter.PublicKey}
-		testmesh.RequireNoError(t, inviter.Endpoint.Exchange(t.Context(), keeper.Contact, invitation, new(wire.GetReply)))
+		err := inviter.Endpoint.Exchange(t.Context(), keeper.Contact, invitation, new(wire.GetReply))
+		testmesh.RequireNoError(t, err)
 		time.Sleep(10 * time.Second)
 		sent, received := mesh.GetLinkCounters(keeper.Address.Addr())
 		if size := int(received.OfferedBytes - before.OfferedBytes); size >= len(later.Payload) {

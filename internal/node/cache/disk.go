@@ -56,7 +56,9 @@ func NewDiskEntry(verified *record.Record, source DiskSource) *Entry {
 		content.KindReceipts: {manifests[len(bodyManifest):], bodyEnd, disk.size},
 	}
 	entry := NewEntry(verified)
-	entry.Record = &record.Record{Number: verified.Number, TileProof: verified.TileProof, Header: bytes.Clone(verified.Header)}
+	entry.Record = &record.Record{
+		Number: verified.Number, TileProof: verified.TileProof, Header: bytes.Clone(verified.Header),
+	}
 	entry.disk = disk
 	return entry
 }

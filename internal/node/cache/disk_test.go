@@ -73,7 +73,8 @@ func TestDiskEntryNeverReturnsDamagedBytes(t *testing.T) {
 		for _, whole := range [][]byte{nil, disk.file} {
 			disk.whole = whole
 			testmesh.RequireEqual(t, name, onDisk.GetPayloadRange(content.KindBlock, offset, offset+1), nil)
-			testmesh.RequireEqual(t, name+" after the manifest", onDisk.GetPayloadRange(content.KindBlock, 0, offset+1), nil)
+			testmesh.RequireEqual(t, name+" after the manifest",
+				onDisk.GetPayloadRange(content.KindBlock, 0, offset+1), nil)
 		}
 		disk.whole = block.Payload
 		testmesh.RequireEqual(t, name+" of a moved payload",

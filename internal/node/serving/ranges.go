@@ -30,7 +30,8 @@ func getPriority(purpose wire.Purpose) uplink.Priority {
 }
 
 // ServeRange passes the bytes that message, which is that of the validated request, asks for to the
-// uplink. It does not block: a session that reads the disk has its own queue, and a request without one goes to startTask.
+// uplink. It does not block: a session that reads the disk has its own queue, and a request without a session goes
+// to startTask.
 //
 // Requesters take a range that is overtaken for lost, so calls should be in the order of arrival.
 func (s *Server) ServeRange(request *transport.Request, message *wire.GetRange, startTask func(func())) {

@@ -26,7 +26,8 @@ func newFetcher(mesh *testmesh.Mesh) *fetch.Fetcher {
 }
 
 func fetchFirstBlock(t *testing.T, mesh *testmesh.Mesh, fetcher *fetch.Fetcher, kind content.Kind) {
-	request := fetch.Request{Key: content.Key{Kind: kind, Reference: content.ByNumber(0)}, ProgressTimeout: 10 * time.Second}
+	key := content.Key{Kind: kind, Reference: content.ByNumber(0)}
+	request := fetch.Request{Key: key, ProgressTimeout: 10 * time.Second}
 	_, err := fetcher.Fetch(t.Context(), mesh.StartPeer(testmesh.Script{}).Endpoint, request)
 	testmesh.RequireNoError(t, err)
 }
@@ -83,7 +84,8 @@ func TestTransferOutlastsTheProofThatMovesItsPayload(t *testing.T) {
 		hasProof := false
 		for readCount := 0; !hasProof && readCount < 1000; readCount++ {
 			hasProof = getFileSize() > sizeBefore
-			testmesh.RequireEqual(t, "range", readRange(t, mesh, holder, request, time.Second), block.Payload[500_000:501_000])
+			data := readRange(t, mesh, holder, request, time.Second)
+			testmesh.RequireEqual(t, "range", data, block.Payload[500_000:501_000])
 		}
 		testmesh.RequireEqual(t, "presence of the proof", hasProof, true)
 	})

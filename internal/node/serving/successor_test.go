@@ -51,7 +51,9 @@ func (m *cacheMesh) readBlock(reader *testmesh.Peer, request wire.Get, readsRang
 	testmesh.RequireEqual(m.t, "availability", reply.Availability, wire.AvailabilityHeld)
 	if readsRange {
 		id := m.history.Records[request.Number].ID()
-		credit := &wire.GetRange{Kind: request.Kind, ID: id, Checksum: reply.Layout.Checksum, Spans: []wire.Span{{Size: 1}}}
+		credit := &wire.GetRange{
+			Kind: request.Kind, ID: id, Checksum: reply.Layout.Checksum, Spans: []wire.Span{{Size: 1}},
+		}
 		call, err := reader.Endpoint.Start(m.cache.Contact, credit, 0, func(transport.Fragment) {})
 		testmesh.RequireNoError(m.t, err)
 		defer call.Close()
@@ -66,7 +68,8 @@ func TestOnlyRefusedWalletsMakeACacheFetchTheNextBlock(t *testing.T) {
 		refused := wire.Get{Kind: content.KindBody, WaitMilliseconds: 1}
 		m.readBlock(startReader(), wire.Get{Kind: content.KindBody}, true)
 		m.readBlock(startReader(), wire.Get{Kind: content.KindHeader, WaitMilliseconds: 1}, true)
-		m.readBlock(startReader(), wire.Get{Kind: content.KindBody, WaitMilliseconds: 1, Purpose: wire.PurposeBulk}, true)
+		bulk := wire.Get{Kind: content.KindBody, WaitMilliseconds: 1, Purpose: wire.PurposeBulk}
+		m.readBlock(startReader(), bulk, true)
 		m.readBlock(startReader(), refused, false)
 		testmesh.RequireEqual(t, "presence of block 1 without a crowd", m.isHeld(1), false)
 
