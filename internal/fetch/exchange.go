@@ -143,8 +143,7 @@ func (e *exchange) verifyReply(anchor content.Anchor) error {
 	if len(reply.Envelope.Checkpoint) == 0 {
 		return nil
 	}
-	// The peer answers for the key that it was asked, which may be the proven hash of the fetch's number.
-	evidence, err := content.VerifyEnvelope(anchor, e.query.Request.Key(), &reply.Envelope)
+	evidence, err := content.VerifyEnvelope(anchor, e.getAnsweredKey(), &reply.Envelope)
 	if err == nil {
 		e.evidence = evidence
 	} else if isOutdatedSignature(err) {

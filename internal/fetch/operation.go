@@ -200,6 +200,9 @@ func (o *operation) stepLookup(event lookup.Event) time.Time {
 func (o *operation) sendQuery(ask lookup.Ask) {
 	sent, get := &exchange{download: o.download, query: ask.Query}, &ask.Query.Request
 	get.CacheKey = o.request.CacheKey
+	if o.search.AsksForHead {
+		get.AskForHead(*o.request.Confirmations)
+	}
 	if known := o.fetcher.GetNewestCheckpoint(); known != nil {
 		sent.knownCheckpoint = known.Encode()
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)

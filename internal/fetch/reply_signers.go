@@ -74,6 +74,7 @@ func (o *operation) reportAnswer(received *exchange, err error) (isDeferred bool
 		Peer: newNodePeer(contact), AskTime: received.sendTime, RoundTrip: received.timing.RoundTrip,
 		Evidence: received.evidence, NeedsLease: needsLease(received.evidence, err),
 	}
+	answer.Head = o.takeHead(received)
 	if !received.wasDeferred {
 		answer.LeaseVersion = received.reply.Envelope.LeaseVersion
 	}

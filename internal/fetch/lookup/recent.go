@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -54,8 +55,12 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 	if !isRecent {
 		return nil
 	}
+	target := content.NumberID(number).Position()
+	if l.question == CheckpointKey {
+		target = rand.Uint64() // The peers next to one position would get the polls of all clients.
+	}
 	var answered, reported []wire.Contact
-	for _, peer := range l.config.Memory.ListNearPeers(l.config.ReadWallClock(), content.NumberID(number).Position()) {
+	for _, peer := range l.config.Memory.ListNearPeers(l.config.ReadWallClock(), target) {
 		switch {
 		case l.question.Kind != content.KindHeader && !peer.HasSlotBlock(number):
 		case peer.HasAnswered:

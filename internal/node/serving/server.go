@@ -66,6 +66,7 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 		request.Reply(reply)
 		return reply
 	}
+	message = s.resolveHead(message)
 	from := requester{request.From, request.IsValidated}
 	if message.Kind == content.KindBucket {
 		reply := s.answerBuckets(from, message, request.ReplyLimit)
