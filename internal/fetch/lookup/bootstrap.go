@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -13,10 +14,18 @@ const spareSeedCount = 3
 // FarSeedDelay is by how much the round trip to another continent exceeds a local one.
 const FarSeedDelay = 220 * time.Millisecond
 
+// resolveTimeout covers a DNS lookup on a weak link. Until then, a client that expects seeds asks no further contacts.
+const resolveTimeout = 300 * time.Millisecond
+
 // SeedsFound reports contacts from outside the directory, such as a seed whose name has resolved.
 type SeedsFound struct{ Contacts []wire.Contact }
 
 func (SeedsFound) isEvent() {}
+
+// isResolvingSeeds reports whether the first wave is about to get enough seeds to include a live one.
+func (l *Lookup) isResolvingSeeds() bool {
+	return l.config.LateSeedCount > spareSeedCount && len(l.foundSeeds) == 0 && l.search.isFirst && l.search.waveCount == 1
+}
 
 // addFoundSeeds asks contacts at once if no peer has answered, so that a
 // directory of departed nodes costs no timeout. Otherwise they join later waves.
@@ -37,7 +46,8 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		// The name server's delay is the only measure of the link.
 		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
 	}
-	if l.question == CheckpointKey || l.config.NeedsQuorum {
+	// A payload takes several round trips, so it also gains from the choice of a near seed.
+	if l.question == CheckpointKey || l.config.NeedsQuorum || l.config.LateSeedCount > 0 && l.question.Kind != content.KindHeader {
 		missingCount = QuorumSize + spareSeedCount
 	}
 	for _, query := range l.queries {
@@ -51,8 +61,9 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	wave := l.search.takeSeveral(added, missingCount)
 	if l.askPeers(now, wave, l.getCause()); len(wave) > 0 {
 		l.search.nextWaveTime = now.Add(hedgeDelay)
-		if l.config.NeedsQuorum {
-			l.search.nextWaveTime = now.Add(max(hedgeDelay, FarSeedDelay)) // So many seeds include a live one.
+		if l.config.NeedsQuorum || l.config.LateSeedCount > spareSeedCount {
+			// So many seeds include a live one, which may be far.
+			l.search.nextWaveTime = now.Add(hedgeDelay + FarSeedDelay*3/4)
 		}
 	} else if len(l.foundSeeds) <= shortListLength {
 		l.allowance.AddTokens(1) // Departed bootnodes may have used up the others.

@@ -254,6 +254,9 @@ func (l *Lookup) startSearch() {
 	if l.search.isFirst && (l.config.NeedsQuorum || l.question == CheckpointKey && !l.config.HasCurrentCheckpoint) {
 		seeds = l.planQuorumWave(seeds)
 	}
+	if l.search.isFirst {
+		seeds = l.planBootstrapWave(seeds)
+	}
 	l.search.addPath(seeds)
 	l.search.addPath(l.foundSeeds)
 }
@@ -264,6 +267,9 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	}
 	if wave := l.takeWave(now); len(wave) > 0 {
 		l.askPeers(now, wave, l.getCause())
+		if l.isResolvingSeeds() {
+			l.search.nextWaveTime = now.Add(resolveTimeout)
+		}
 		l.search.nextWaveTime = timing.GetEarlier(l.search.nextWaveTime, l.findLastRoundTime(now))
 		return nil
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 const (
@@ -36,6 +37,10 @@ type Memory struct {
 	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones, and is 0 until a peer has answered.
 	roundTrip, nearRoundTrip time.Duration
 	nearPeers                map[uint8]NearPeer
+	// nearCandidates may be far nearer than nearPeers. candidateCount have been asked since candidateTime.
+	nearCandidates []wire.Contact
+	candidateCount int
+	candidateTime  time.Time
 	// slotListTime is the wall-clock time at which a near peer last answered a request for its slot peers.
 	slotListTime time.Time
 	// clocks has one reading for each peer, oldest first.

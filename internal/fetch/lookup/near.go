@@ -13,6 +13,13 @@ import (
 // This file finds near peers from round trips: the client's own, and those that referrers report.
 // A report is a claim, so it only chooses some requests of a wave, and the first measurement replaces it.
 
+const (
+	// One of equidistantCount contacts is live in 91% of the cases while 30% of the nodes are down.
+	equidistantCount = 2
+	// maxCandidateCount requests in a slotListLifetime look for a nearer region. A slow access network wastes them.
+	maxCandidateCount = 2 * equidistantCount
+)
+
 // NearPeer is a node that is about as near as the nearest one. Unless it has answered, only a near referrer says so.
 type NearPeer struct {
 	routing.LearnedContact
@@ -41,6 +48,7 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 	}
 	if sample+routing.NearMargin < m.nearRoundTrip {
 		clear(m.nearPeers)
+		m.nearCandidates = nil
 	}
 	m.roundTrip += (sample - m.roundTrip) / 8
 	wasNear := m.isNearPeer(peer)
@@ -53,6 +61,7 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 		}
 		return
 	}
+	m.addNearCandidates(answer)
 	if !isSeed { // Seeds are few, and serve the clients that know no other node.
 		m.addNearPeer(newNearPeer(now, peer, true, answer.SlotStart))
 	}
@@ -140,21 +149,60 @@ func (m *Memory) checkSilence(peer wire.Contact, age time.Duration) (isSilent bo
 	return age > computeReplyTimeout(cmp.Or(2*m.roundTrip-m.nearRoundTrip, initialRoundTrip)) // The mean includes near peers.
 }
 
-// promoteEquidistant moves two contacts of answer forward that are as far from the referrer as the client is, apart
-// from its access network. If the referrer is far, only those can be near the client.
-func promoteEquidistant(answer Answered) []wire.Contact {
-	contacts, remaining := answer.Contacts, slices.Clone(answer.RoundTrips)
-	for _, position := range []int{1, 3} {
+// listEquidistant returns up to two contacts of answer that are as far from the referrer as the client is, apart
+// from its access network, and over minExcess farther than its nearest. If the referrer is far, only those can be near
+// the client.
+func listEquidistant(answer Answered, minExcess time.Duration) (contacts []wire.Contact) {
+	remaining := slices.Clone(answer.RoundTrips)
+	for range equidistantCount {
 		best := -1
 		for index, roundTrip := range remaining {
-			if difference := answer.RoundTrip - roundTrip; difference > -routing.NearMargin/4 && difference < 2*routing.NearMargin &&
-				roundTrip > slices.Min(answer.RoundTrips)+routing.NearMargin && (best < 0 || roundTrip > remaining[best]+routing.NearMargin/4) {
+			difference := answer.RoundTrip - roundTrip
+			isEquidistant := difference > -routing.NearMargin/4 && difference < 2*routing.NearMargin
+			if isEquidistant && roundTrip > slices.Min(answer.RoundTrips)+minExcess &&
+				(best < 0 || roundTrip > remaining[best]+routing.NearMargin/4) {
 				best = index
 			}
 		}
 		if best >= 0 {
-			contacts, remaining[best] = slices.Insert(slices.Clone(contacts), min(position, len(contacts)), answer.Contacts[best]), 0
+			contacts = append(contacts, answer.Contacts[best])
+			remaining[best] = 0
 		}
 	}
 	return contacts
+}
+
+// promoteEquidistant returns the contacts of answer with those of listEquidistant in the second and fourth position.
+func promoteEquidistant(answer Answered) []wire.Contact {
+	contacts := answer.Contacts
+	for index, promoted := range listEquidistant(answer, routing.NearMargin) {
+		contacts = slices.Insert(slices.Clone(contacts), min(1+2*index, len(contacts)), promoted)
+	}
+	return contacts
+}
+
+// addNearCandidates takes the answer of one of the nearest known peers. A client that starts from far seeds and reads
+// only recent headers follows no referral, and would stay in their region. It requires m.mutex.
+func (m *Memory) addNearCandidates(answer Answered) {
+	// A smaller excess looks like a cellular access network.
+	for _, contact := range listEquidistant(answer, 2*routing.NearMargin) {
+		if len(m.nearCandidates) < maxCandidateCount && !slices.Contains(m.nearCandidates, contact) {
+			m.nearCandidates = append(m.nearCandidates, contact)
+		}
+	}
+}
+
+// takeNearCandidates returns the contacts to add to a first wave.
+func (m *Memory) takeNearCandidates(now time.Time) []wire.Contact {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if now.Sub(m.candidateTime).Abs() > slotListLifetime {
+		m.candidateTime = now
+		m.candidateCount = 0
+	}
+	count := min(len(m.nearCandidates), equidistantCount, maxCandidateCount-m.candidateCount)
+	taken := m.nearCandidates[:count]
+	m.nearCandidates = m.nearCandidates[count:]
+	m.candidateCount += count
+	return taken
 }

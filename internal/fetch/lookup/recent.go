@@ -97,8 +97,7 @@ func (l *Lookup) startsWithSlot(referral []wire.Contact) bool {
 
 // requestSlotLists makes some near peers of the first two waves name the nodes of every slot, if the client needs that.
 func (l *Lookup) requestSlotLists(now time.Time, queries []*Query) {
-	isWallet := l.config.Purpose == wire.PurposeInteractive && !l.config.HasCurrentCheckpoint
-	if !isWallet || l.search.waveCount > 2 || l.round > 0 {
+	if !l.isWalletRead() || l.search.waveCount > 2 || l.round > 0 {
 		return
 	}
 	for _, query := range queries {

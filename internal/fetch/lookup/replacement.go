@@ -1,9 +1,11 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // maxReplacementCount waves of a lookup replace silent peers.
@@ -23,13 +25,8 @@ func (l *Lookup) replaceSilentPeers(now time.Time, missingCount int) time.Time {
 		return time.Time{}
 	}
 	memory := l.config.Memory
-	near := &path{class: classRoute}
-	for _, unasked := range l.search.paths[0].candidates {
-		if unasked.wave == 0 && memory.hasNearPeer(unasked.contact) {
-			near.candidates = append(near.candidates, unasked)
-		}
-	}
-	if len(near.candidates) == 0 {
+	near := l.listReplacements()
+	if len(near) == 0 {
 		return time.Time{}
 	}
 	timeout := memory.GetNearTimeout()
@@ -40,12 +37,34 @@ func (l *Lookup) replaceSilentPeers(now time.Time, missingCount int) time.Time {
 		return dueTime
 	}
 	l.replacementCount++
-	wave := l.search.takeSeveral(near, l.allowance.TakeTokens(1, min(missingCount+1, len(near.candidates))))
+	source := &path{class: classRoute}
+	l.search.fillPath(source, near[:l.allowance.TakeTokens(1, min(missingCount+1, len(near)))])
+	wave := l.search.takeSeveral(source, len(near))
 	for _, asked := range wave {
 		asked.source = l.search.paths[0]
 	}
 	l.askPeers(now, wave, transport.CauseHedge)
 	return now.Add(timeout)
+}
+
+// listReplacements returns the near peers that have not been asked, best first.
+func (l *Lookup) listReplacements() (near []wire.Contact) {
+	memory := l.config.Memory
+	for _, unasked := range l.search.paths[0].candidates {
+		if unasked.wave == 0 && memory.hasNearPeer(unasked.contact) {
+			near = append(near, unasked.contact)
+		}
+	}
+	// The replies to this lookup may have named the first near peers. Those of a seed do not replace the other seeds.
+	if !l.isConcluded || l.config.LateSeedCount > 0 {
+		return near
+	}
+	for _, peer := range memory.ListNearPeers(l.config.ReadWallClock(), l.queries[0].Contact.Position) {
+		if known := l.search.candidates[peer.Contact]; (known == nil || known.wave == 0) && !slices.Contains(near, peer.Contact) {
+			near = append(near, peer.Contact)
+		}
+	}
+	return near
 }
 
 // findAnswerDueTime returns when the last unanswered query becomes late, or zero if all are.

@@ -42,13 +42,30 @@ func (l *Lookup) selectSeeds() []wire.Contact {
 
 // planQuorumWave sets the width of the first wave, and returns seeds with its random peers in their positions.
 func (l *Lookup) planQuorumWave(seeds []wire.Contact) []wire.Contact {
+	if l.config.LateSeedCount > 0 {
+		return seeds
+	}
+	l.search.setFirstWidth(QuorumSize + SparePeerCount)
+	return slices.Insert(seeds, min(len(seeds), QuorumSize), l.config.Directory.SampleContacts(SparePeerCount)...)
+}
+
+// planBootstrapWave adapts the first wave of a wallet that knows no live nodes, or only far ones.
+func (l *Lookup) planBootstrapWave(seeds []wire.Contact) []wire.Contact {
 	if seedCount := l.config.LateSeedCount; seedCount > 0 {
 		// The more seeds there are, the less depends on the directory, whose nodes may all have left.
 		l.search.setFirstWidth(min(max(QuorumSize+spareSeedCount+1-seedCount, 1), QuorumSize))
 		return seeds
 	}
-	l.search.setFirstWidth(QuorumSize + SparePeerCount)
-	return slices.Insert(seeds, min(len(seeds), QuorumSize), l.config.Directory.SampleContacts(SparePeerCount)...)
+	if !l.isWalletRead() || l.config.IsEndless || l.question.Kind == content.KindBucket {
+		return seeds
+	}
+	candidates := l.config.Memory.takeNearCandidates(l.config.ReadWallClock())
+	l.search.setFirstWidth(l.search.widths[0] + len(candidates))
+	return slices.Concat(candidates, seeds)
+}
+
+func (l *Lookup) isWalletRead() bool {
+	return l.config.Purpose == wire.PurposeInteractive && !l.config.HasCurrentCheckpoint
 }
 
 // selectContacts returns the directory's contacts for the question, best first.
