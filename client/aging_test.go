@@ -14,7 +14,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -156,12 +155,8 @@ func TestClientReturnsToSeedsWhenItsContactsHaveLeft(t *testing.T) {
 	})
 }
 
-// F270 shows in about 1 of 100 runs, because a lookup draws its contacts at random.
 func TestClientFindsLastCopyWhenItsContactsHaveLeft(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		if err := fetchAfterVolunteersLeave(t, mesh, 1); err != nil {
-			testmesh.RequireError(t, err, context.DeadlineExceeded)
-			knownissue.ExpectFailure(t, "F270", func(t testing.TB) { testmesh.RequireNoError(t, err) })
-		}
+		testmesh.RequireNoError(t, fetchAfterVolunteersLeave(t, mesh, 1))
 	})
 }

@@ -41,9 +41,14 @@ const (
 	crowdTokens = maxRoundQueries / 2
 	// While holders are busy, waves do not widen beyond maxOverloadedWidth.
 	maxOverloadedWidth = 4
+	// redirectWidth of such a wave go to the latest redirect, which names the newest caches.
+	redirectWidth = 2
 	// freeReferralCount waves follow the routes to a tile and to its block, and a list of owners.
 	freeReferralCount = 3
 )
+
+// skippedWave is the candidate.wave of a peer that a search leaves out.
+const skippedWave = -1
 
 // candidate is a peer that a search knows of.
 type candidate struct {
@@ -115,6 +120,19 @@ func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 		if !known.isPending && known != resolver {
 			known.wave = 0
 		}
+	}
+}
+
+// skipSilentPeers counts the peers that have not answered previous as asked.
+func (s *search) skipSilentPeers(previous *search) {
+	for contact, known := range previous.candidates {
+		if !known.isPending {
+			continue
+		}
+		if s.candidates[contact] == nil {
+			s.candidates[contact] = &candidate{contact: contact}
+		}
+		s.candidates[contact].wave = skippedWave
 	}
 }
 
@@ -256,6 +274,9 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 		s.referralWave = s.waveCount
 	}
 	wave := s.takeSeveral(s.followed, min(width, s.widths[1]))
+	if s.isOverloaded() { // The other lists name the holders that a crowd has saturated.
+		wave = append(wave, s.takeSeveral(s.redirect, min(redirectWidth, width-len(wave)))...)
+	}
 	if !s.isExhausted() {
 		duePeers = duePeers[:min(len(duePeers), s.waveCount%2)]
 	}
