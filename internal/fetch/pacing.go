@@ -46,6 +46,8 @@ type startPacer struct {
 	minHeaderDuration time.Duration
 	// fullWindowTime is when a header last had its first answer while the window was full.
 	fullWindowTime time.Time
+	// backlogTime is when the downloads ahead of a fetch last delayed its start.
+	backlogTime time.Time
 	// turns admit one header and one other fetch at a time, each in order of arrival.
 	turns map[bool]chan struct{}
 }
@@ -125,13 +127,24 @@ func (p *startPacer) wasLinkFullSince(instant time.Time) bool {
 	return p.fullWindowTime.After(instant)
 }
 
+// hadBacklogSince reports whether downloads have filled the link after instant.
+func (p *startPacer) hadBacklogSince(instant time.Time) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.backlogTime.After(instant)
+}
+
 func (p *startPacer) tryStart(engine *sharedEngine, kind content.Kind) bool {
 	rate, backlogTime := engine.getLoad()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	rate, now := cmp.Or(rate, unmeasuredRate*float64(1+p.finishedCount)), time.Now()
 	p.debt, p.updateTime = max(0, p.debt-rate*max(now.Sub(p.updateTime), time.Nanosecond).Seconds()), now
-	if p.debt > burstSize || kind != content.KindHeader && backlogTime > maxBacklogTime {
+	if kind != content.KindHeader && backlogTime > maxBacklogTime {
+		p.backlogTime = now
+		return false
+	}
+	if p.debt > burstSize {
 		return false
 	}
 	if kind == content.KindHeader {

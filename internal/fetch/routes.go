@@ -81,8 +81,11 @@ func (l link) WasQueuedSince(start time.Time) bool {
 	return l.nodePiece != nil && l.nodePiece.download.wasQueuedSince(start)
 }
 
-func (l link) WasFullSince(start time.Time) bool {
-	return l.nodePiece != nil && l.fetcher.pacer.wasLinkFullSince(start)
+func (l link) WasFullSince(answerTime time.Time) bool {
+	pacer := &l.fetcher.pacer
+	// Beside downloads, a referral of one datagram can arrive while every longer reply of a holder is dropped.
+	hadBacklog := pacer.hadBacklogSince(l.startTime.Add(-maxBacklogTime))
+	return l.nodePiece != nil && (pacer.wasLinkFullSince(answerTime) || hadBacklog)
 }
 
 func (l link) AwaitsAnswers() bool { return l.nodePiece == nil || l.nodePiece.awaitsAnswers }

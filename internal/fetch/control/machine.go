@@ -65,8 +65,9 @@ type Link interface {
 	CountPayloadBytes() uint64
 	// WasQueuedSince reports whether the fetch has waited behind the client's other transfers after start.
 	WasQueuedSince(start time.Time) bool
-	// WasFullSince reports whether the client's other headers have filled the link after start.
-	WasFullSince(start time.Time) bool
+	// WasFullSince reports whether the client's other fetches have filled the link, and so may have caused the loss
+	// of the replies since answerTime.
+	WasFullSince(answerTime time.Time) bool
 	// AwaitsAnswers reports whether requests of NodePiece may still complete a quorum in time.
 	AwaitsAnswers() bool
 	// NeedsSeeds reports whether the client lacks evidence that its contacts are live.

@@ -241,7 +241,6 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 
 // startSearch forgets whom the previous search asked, and starts again from the directory.
 func (l *Lookup) startSearch() {
-	previous := l.search
 	l.search = newSearch(l.config.Purpose, l.question.Kind, &l.allowance, l.search == nil)
 	l.search.hasBusyPeer = !l.busyTime.IsZero()
 	seeds := l.selectSeeds()
@@ -260,11 +259,6 @@ func (l *Lookup) startSearch() {
 	}
 	l.search.addPath(seeds)
 	l.search.addPath(l.foundSeeds)
-	// Where some peers answer, the silent ones have probably left, and the few tokens are better spent on others.
-	// Every other search asks them all the same, because a request or its reply may have been lost.
-	if l.failedSearchCount%2 == 1 && l.hasAnswer {
-		l.search.skipSilentPeers(previous)
-	}
 }
 
 func (l *Lookup) advanceSearch(now time.Time) error {

@@ -47,9 +47,6 @@ const (
 	freeReferralCount = 3
 )
 
-// skippedWave is the candidate.wave of a peer that a search leaves out.
-const skippedWave = -1
-
 // candidate is a peer that a search knows of.
 type candidate struct {
 	contact wire.Contact
@@ -120,19 +117,6 @@ func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 		if !known.isPending && known != resolver {
 			known.wave = 0
 		}
-	}
-}
-
-// skipSilentPeers counts the peers that have not answered previous as asked.
-func (s *search) skipSilentPeers(previous *search) {
-	for contact, known := range previous.candidates {
-		if !known.isPending {
-			continue
-		}
-		if s.candidates[contact] == nil {
-			s.candidates[contact] = &candidate{contact: contact}
-		}
-		s.candidates[contact].wave = skippedWave
 	}
 }
 
