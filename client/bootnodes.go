@@ -82,7 +82,8 @@ func (f *nodeFinder) sweepContacts(ctx context.Context, contacts []wire.Contact)
 	for size := minSweepWave; len(remaining) > 0; size = min(2*size, maxSweepWave) {
 		for _, bootnode := range remaining[:min(size, len(remaining))] {
 			go func() {
-				if lease.endpoint.ExchangeWithTimeouts(ctx, bootnode, &wire.Ping{}, &wire.Pong{}, 0, []time.Duration{sweepTimeout}) == nil {
+				timeouts := []time.Duration{sweepTimeout}
+				if lease.endpoint.ExchangeWithTimeouts(ctx, bootnode, &wire.Ping{}, &wire.Pong{}, 0, timeouts) == nil {
 					select {
 					case answered <- bootnode:
 					case <-ctx.Done():

@@ -25,7 +25,7 @@ var (
 	fieldNodeCount   = flag.Int("field-nodes", 0, "node count of TestLookupsOnFieldLinks, which 0 skips")
 	fieldWalletCount = flag.Int("field-wallets", 1200, "its number of wallets")
 	fieldLayout      = flag.Int("field-layout", 0, "its layout of regions")
-	fieldTraceLimit  = flag.Duration("field-trace", time.Hour, "it logs the steps of the wifi fetches that take longer")
+	fieldTraceLimit  = flag.Duration("field-trace", time.Hour, "it traces the slower wifi fetches")
 )
 
 const (
@@ -69,7 +69,8 @@ func getFieldHost(group byte, index int) netip.Addr {
 }
 
 func startFieldMesh(t *testing.T, mesh *testmesh.Mesh) *fieldMesh {
-	m := &fieldMesh{Mesh: mesh, t: t, link: netsim.Field, random: rand.New(rand.NewPCG(1, 0)), rows: map[string]*fieldRow{}}
+	m := &fieldMesh{Mesh: mesh, t: t, link: netsim.Field, rows: map[string]*fieldRow{}}
+	m.random = rand.New(rand.NewPCG(1, 0))
 	m.link.RegionLayout = *fieldLayout
 	var hosts []netip.Addr
 	for index := range *fieldNodeCount {
@@ -102,14 +103,16 @@ func startFieldMesh(t *testing.T, mesh *testmesh.Mesh) *fieldMesh {
 // renewCheckpoint returns once the nodes have a fresh one.
 func (m *fieldMesh) renewCheckpoint() {
 	hashes := m.history.Hashes
-	m.Nodes[fieldSeedCount-1].StoreRecords(m.Signers.BuildState(m.t, hashes[:fieldFinalCount], hashes[fieldFinalCount:]))
+	state := m.Signers.BuildState(m.t, hashes[:fieldFinalCount], hashes[fieldFinalCount:])
+	m.Nodes[fieldSeedCount-1].StoreRecords(state)
 	time.Sleep(3 * time.Second)
 }
 
 func (m *fieldMesh) createWallets() (wallets []*client.Client, classes []string) {
 	addresses := map[string]netip.Addr{}
 	for index, listed := range m.Nodes[:fieldSeedCount] {
-		seed := network.Seed{PublicKey: listed.PublicKey, Host: fmt.Sprintf("seed-%d.test", index), Port: listed.Address.Port()}
+		host := fmt.Sprintf("seed-%d.test", index)
+		seed := network.Seed{PublicKey: listed.PublicKey, Host: host, Port: listed.Address.Port()}
 		m.Config.Seeds = append(m.Config.Seeds, seed)
 		addresses[seed.Host] = listed.Address.Addr()
 	}
@@ -206,7 +209,8 @@ func TestLookupsOnFieldLinks(t *testing.T) {
 			sorted := slices.Sorted(slices.Values(m.rows[name].latencies))
 			count := len(sorted)
 			t.Logf("%-36s %4d fetches, p50 %v, p90 %v, p99 %v, %.1f requests", name, count,
-				sorted[count/2], sorted[count*9/10], sorted[count*99/100], float64(m.rows[name].requestCount)/float64(count))
+				sorted[count/2], sorted[count*9/10], sorted[count*99/100],
+				float64(m.rows[name].requestCount)/float64(count))
 		}
 	})
 }

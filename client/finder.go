@@ -26,7 +26,9 @@ type nodeFinder struct {
 	bootnodeSweeper, stableSweeper sweeper
 }
 
-func (f *nodeFinder) initialize(config *network.Config, options Options, socket *lazySocket, contacts *routing.ContactCache) {
+func (f *nodeFinder) initialize(
+	config *network.Config, options Options, socket *lazySocket, contacts *routing.ContactCache,
+) {
 	f.socket = socket
 	f.contacts = contacts
 	f.bootnodes.Store(new(convertBootnodes(config.Bootnodes)))

@@ -118,7 +118,8 @@ func (c *Client) verifyHead(node wire.Contact, request *wire.WatchHead, envelope
 		c.fetcher.RejectedCount.Add(1)
 		c.contacts.Ban(node)
 	}
-	if err != nil || !evidence.IsProven || evidence.Checkpoint == nil || !c.fetcher.Session.HasLeaseQuorum(time.Now()) ||
+	if err != nil || !evidence.IsProven || evidence.Checkpoint == nil ||
+		!c.fetcher.Session.HasLeaseQuorum(time.Now()) ||
 		!c.fetcher.AcceptEvidence(evidence) || !request.IsAnsweredBy(evidence.Checkpoint, evidence.Hash) ||
 		evidence.Number+1 != control.CountEligibleBlocks(evidence.Checkpoint, c.getMinConfirmations()) {
 		return nil, nil

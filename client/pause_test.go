@@ -21,7 +21,8 @@ func TestNoPauseShortensTheWaitForAQuorum(t *testing.T) {
 			var pauseTime atomic.Pointer[time.Time]
 			pauseTime.Store(new(time.Now().Add(2 * testmesh.RoundTrip)))
 			readClock := func() time.Time {
-				if next := pauseTime.Load(); next != nil && time.Now().After(*next) && pauseTime.CompareAndSwap(next, nil) {
+				next := pauseTime.Load()
+				if next != nil && time.Now().After(*next) && pauseTime.CompareAndSwap(next, nil) {
 					time.Sleep(pause)
 					if count--; count > 0 {
 						pauseTime.Store(new(time.Now().Add(time.Millisecond)))

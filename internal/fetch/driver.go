@@ -94,8 +94,9 @@ func newDriver(ctx context.Context, f *Fetcher, routes Routes, request Request) 
 	}
 	d.request = request
 	config := control.Config{
-		Key: request.Key, Purpose: request.Purpose, Timeout: request.ProgressTimeout, Confirmations: request.Confirmations,
-		HasNodes: routes.OpenEndpoint != nil, HasEntries: routes.Entries != nil, HasBootstrap: routes.Bootstrap != nil,
+		Key: request.Key, Purpose: request.Purpose, Timeout: request.ProgressTimeout,
+		Confirmations: request.Confirmations,
+		HasNodes:      routes.OpenEndpoint != nil, HasEntries: routes.Entries != nil, HasBootstrap: routes.Bootstrap != nil,
 		HasStableNodes: routes.Bootstrap != nil && routes.Bootstrap.HasStableNodes(),
 		Session:        &f.Session, Memory: &f.Memory, Link: link{d}, ReadWallClock: f.Now,
 	}

@@ -148,7 +148,9 @@ func (f *Fetcher) FetchOnRoutes(ctx context.Context, routes Routes, request Requ
 
 // FetchCheckpoint returns the newest valid checkpoint that several peers show, of any age.
 // It takes the Request.ProgressTimeout.
-func (f *Fetcher) FetchCheckpoint(ctx context.Context, routes Routes, timeout time.Duration) (*commitment.Checkpoint, error) {
+func (f *Fetcher) FetchCheckpoint(
+	ctx context.Context, routes Routes, timeout time.Duration,
+) (*commitment.Checkpoint, error) {
 	_, err := f.FetchOnRoutes(ctx, routes, Request{Key: lookup.CheckpointKey, ProgressTimeout: timeout})
 	if errors.Is(err, ErrNotYetAvailable) {
 		return f.GetNewestCheckpoint(), nil

@@ -19,7 +19,8 @@ import (
 
 var availabilitySteps = map[wire.Availability]Step{wire.AvailabilityHeld: StepHolds, wire.AvailabilityPartial: StepHolds, wire.AvailabilityBusy: StepBusy}
 
-// operation is one search on control.RouteNodes. It verifies replies, and connects a lookup and a transfer to the network.
+// operation is one search on control.RouteNodes. It verifies replies, and connects a lookup and a transfer to the
+// network.
 type operation struct {
 	*reporter
 	driver    *driver
@@ -132,7 +133,8 @@ func (o *operation) advance(now time.Time) (dueTime time.Time) {
 	return timing.GetEarlier(dueTime, answerTime)
 }
 
-// reportOutcome passes a new outcome to the machine. The requests in flight stay open, because they can complete a quorum.
+// reportOutcome passes a new outcome to the machine. The requests in flight stay open, because they can complete a
+// quorum.
 func (o *operation) reportOutcome() {
 	if o.isConcluded || !o.isDone() || o.search.Goal != control.GoalPiece {
 		return

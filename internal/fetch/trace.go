@@ -83,6 +83,7 @@ func (d *driver) newReporter() *reporter {
 
 func (r *reporter) traceStep(peer wire.Contact, step Step, err error) {
 	if r.observe != nil {
-		r.observe(TraceEvent{Elapsed: time.Since(r.fetchStart), NodeID: peer.ID(), Address: peer.Address, Step: step, Err: err})
+		elapsed := time.Since(r.fetchStart)
+		r.observe(TraceEvent{Elapsed: elapsed, NodeID: peer.ID(), Address: peer.Address, Step: step, Err: err})
 	}
 }

@@ -49,7 +49,8 @@ func (s *Session) compareFinalValues(evidence *content.Evidence) {
 	}
 	s.compareValue(finalSubject{evidence.SignerGeneration, "the root at size", checkpoint.Size}, checkpoint.Root)
 	if evidence.IsProven && evidence.IsFinalized() && evidence.Hash != (commitment.Hash{}) {
-		s.compareValue(finalSubject{evidence.SignerGeneration, "the hash of final block", evidence.Number}, evidence.Hash)
+		subject := finalSubject{evidence.SignerGeneration, "the hash of final block", evidence.Number}
+		s.compareValue(subject, evidence.Hash)
 	}
 }
 

@@ -9,7 +9,8 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
 )
 
-// minProgressRate is 26 kbit/s, in bytes per second. A congested phone link passes, and a holder that trickles does not.
+// minProgressRate is 26 kbit/s, in bytes per second. A congested phone link passes, and a holder that trickles does
+// not.
 const minProgressRate = 3250
 
 // deadline is the one timeout of all attempts and routes of a fetch.

@@ -80,7 +80,8 @@ func (m *Machine) startHold(now time.Time, route Route, outcome Outcome) {
 	})
 }
 
-// lacksEarlyCheckpoints reports whether the outcome of the search will probably need more checkpoints than the client has.
+// lacksEarlyCheckpoints reports whether the outcome of the search will probably need more checkpoints than the client
+// has.
 func (m *Machine) lacksEarlyCheckpoints(now time.Time) bool {
 	return m.mayBeNonFinal() && m.config.Session.countMissingCheckpoints(now, m.attempt.startTime) > 0
 }
@@ -207,7 +208,8 @@ func (m *Machine) seekQuorum(now time.Time, held *hold, lacksLease bool) time.Ti
 			return time.Time{}
 		}
 	}
-	if held.fallbackTime.IsZero() && m.hasRoute(RouteNodes) && (!m.isUDPBlocked() || m.config.Session.claimUDPRetry(now)) {
+	if held.fallbackTime.IsZero() && m.hasRoute(RouteNodes) &&
+		(!m.isUDPBlocked() || m.config.Session.claimUDPRetry(now)) {
 		held.fallbackTime = now.Add(max(MinFallbackDelay, 2*m.config.Memory.GetHedgeDelay()))
 		r.resolveTime = time.Time{}
 		m.startQuorumSearch(now, held, NodeCheckpoints)

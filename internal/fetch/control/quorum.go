@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// maxAnswerAge is how long before an attempt a peer may have been asked for its checkpoint. Gossip takes about as long.
+	// maxAnswerAge is how long before an attempt a peer may have been asked for its checkpoint. Gossip takes about as
+	// long.
 	maxAnswerAge = time.Second
-	// leaseCheckInterval is the same for its lease version. A client that fetches every minute waits in 2% of its fetches.
+	// leaseCheckInterval is the same for its lease version. A client that fetches every minute waits in 2% of its
+	// fetches.
 	leaseCheckInterval = time.Hour
 	// leaseRetryInterval replaces it after a wait without a quorum, so that the fetches of one screen wait once.
 	leaseRetryInterval = 10 * time.Second
@@ -95,7 +97,9 @@ func (s *Session) countMissingLeases(now time.Time) int {
 	if isWithin(now, s.leaseTimeoutTime, leaseRetryInterval) {
 		return 0
 	}
-	return s.leaseQuorum.countMissing(func(askTime time.Time) bool { return isWithin(now, askTime, leaseCheckInterval) })
+	return s.leaseQuorum.countMissing(func(askTime time.Time) bool {
+		return isWithin(now, askTime, leaseCheckInterval)
+	})
 }
 
 func (s *Session) recordLeaseTimeout(now time.Time) {

@@ -172,7 +172,8 @@ func (m *Machine) startPieceSearch(now time.Time, route Route) {
 // advanceRoutes returns when to call it again, or zero.
 func (m *Machine) advanceRoutes(now time.Time) time.Time {
 	r := &m.attempt.routes
-	// The handshakes for a lease quorum then run beside the piece. An earlier start would add connections to an outage.
+	// The handshakes for a lease quorum then run beside the piece. An earlier start would add connections to an
+	// outage.
 	if m.attempt.needsLeaseQuorum && m.isRunning(EntryPiece) && !m.isRunning(EntryLeases) &&
 		m.config.Link.HasEntryConnection() && m.config.Session.claimEarlyLeaseCheck(now) {
 		m.startSearch(StartSearch{Search: EntryLeases, Key: lookup.CheckpointKey})
@@ -266,7 +267,8 @@ func (m *Machine) getFallbackTime() time.Time {
 	return m.attempt.startTime.Add(min(delay, stallDelay))
 }
 
-// payForFallback takes the tokens of an entry node's lookup. Without tokens, it returns false once, and sets a backoff.
+// payForFallback takes the tokens of an entry node's lookup. Without tokens, it returns false once, and sets a
+// backoff.
 func (m *Machine) payForFallback() bool {
 	r := &m.attempt.routes
 	if r.isFallbackPaid {

@@ -104,7 +104,8 @@ func (r *replay) AreEntriesUnreachable(time.Time) bool      { return false }
 func (r *replay) ExplainFailure(cause error) error { return errors.Join(lookup.ErrUnavailable, cause) }
 
 func (r *replay) getLease() control.Lease {
-	lease := control.Lease{Version: cmp.Or(r.Lease.Version, 1), Generation: cmp.Or(r.Lease.Generation, 1), Size: r.Lease.Size}
+	lease := control.Lease{Version: cmp.Or(r.Lease.Version, 1), Generation: cmp.Or(r.Lease.Generation, 1)}
+	lease.Size = r.Lease.Size
 	if r.Lease.IsExpired {
 		lease.ExpiryErr = commitment.ErrLeaseExpired
 	}
@@ -127,7 +128,8 @@ func newReplay(t *testing.T, script trace) *replay {
 		Key: content.Key{Kind: content.KindHeader, Reference: reference}, Timeout: 10 * time.Second,
 		Confirmations: cmp.Or(script.Confirmations, new(uint64(commitment.PendingConfirmations))),
 		HasNodes:      hasNodes, HasBootstrap: hasNodes, HasEntries: slices.Contains(script.Routes, "entries"),
-		Session: &r.session, Memory: &r.memory, Link: r, GetLease: r.getLease, ReadWallClock: func() time.Time { return r.now },
+		Session: &r.session, Memory: &r.memory, Link: r, GetLease: r.getLease,
+		ReadWallClock: func() time.Time { return r.now },
 	})
 	return r
 }
@@ -189,7 +191,8 @@ func (r *replay) applyEvent(event traceEvent) {
 func (r *replay) applyReply(event traceEvent) {
 	answer := control.Answered{
 		Peer: control.Peer{Name: event.Peer}, AskTime: r.searchTime, RoundTrip: r.now.Sub(r.searchTime),
-		Evidence: r.buildEvidence(event.Checkpoint), LeaseVersion: event.LeaseVersion, NeedsLease: event.Checkpoint == nil,
+		Evidence: r.buildEvidence(event.Checkpoint), LeaseVersion: event.LeaseVersion,
+		NeedsLease: event.Checkpoint == nil,
 	}
 	route := control.RouteNodes
 	if strings.HasPrefix(event.Peer, "entry") {
@@ -317,7 +320,8 @@ func TestTraces(t *testing.T) {
 			if *shouldRewrite {
 				err = rewriteExpected(path, data, r.actions)
 			} else if !slices.Equal(r.actions, script.Expected) {
-				err = fmt.Errorf("got\n%s\nexpected\n%s", strings.Join(r.actions, "\n"), strings.Join(script.Expected, "\n"))
+				err = fmt.Errorf("got\n%s\nexpected\n%s",
+					strings.Join(r.actions, "\n"), strings.Join(script.Expected, "\n"))
 			}
 			if err != nil {
 				t.Error(err)

@@ -69,7 +69,8 @@ func (o *Operation) GetDeadline() time.Time {
 	return o.getProgressDeadline(o.selectTimeout())
 }
 
-// HasConnection reports whether a peer has completed a handshake or has answered. It requires Query.MaxHandshakeTimeout.
+// HasConnection reports whether a peer has completed a handshake or has answered. It requires
+// Query.MaxHandshakeTimeout.
 func (o *Operation) HasConnection() bool {
 	o.pool.mutex.Lock()
 	defer o.pool.mutex.Unlock()

@@ -112,7 +112,8 @@ func (o *Operation) deferQueuedTimeouts(sender *peerHistory, now time.Time) {
 }
 
 // deferLaterAttempts keeps the requests that were sent after finished from being overdue. They may wait behind it on
-// a slow link, where a hedge would only lengthen the queue. Each request has few predecessors, so its delay is bounded.
+// a slow link, where a hedge would only lengthen the queue. Each request has few predecessors, so its delay is
+// bounded.
 func (o *Operation) deferLaterAttempts(finished *attempt, now time.Time) {
 	deadline := now.Add(o.pool.downlink.getHedgeDelay())
 	for other := range o.pool.operations {

@@ -24,7 +24,8 @@ func (SeedsFound) isEvent() {}
 
 // isResolvingSeeds reports whether the first wave is about to get enough seeds to include a live one.
 func (l *Lookup) isResolvingSeeds() bool {
-	return l.config.LateSeedCount > spareSeedCount && len(l.foundSeeds) == 0 && l.search.isFirst && l.search.waveCount == 1
+	return l.config.LateSeedCount > spareSeedCount && len(l.foundSeeds) == 0 &&
+		l.search.isFirst && l.search.waveCount == 1
 }
 
 // addFoundSeeds asks contacts at once if no peer has answered, so that a
@@ -47,7 +48,8 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
 	}
 	// A payload takes several round trips, so it also gains from the choice of a near seed.
-	if l.question == CheckpointKey || l.config.NeedsQuorum || l.config.LateSeedCount > 0 && l.question.Kind != content.KindHeader {
+	isFirstPayload := l.config.LateSeedCount > 0 && l.question.Kind != content.KindHeader
+	if l.question == CheckpointKey || l.config.NeedsQuorum || isFirstPayload {
 		missingCount = QuorumSize + spareSeedCount
 	}
 	for _, query := range l.queries {

@@ -60,7 +60,8 @@ func (l *Lookup) listReplacements() (near []wire.Contact) {
 		return near
 	}
 	for _, peer := range memory.ListNearPeers(l.config.ReadWallClock(), l.queries[0].Contact.Position) {
-		if known := l.search.candidates[peer.Contact]; (known == nil || known.wave == 0) && !slices.Contains(near, peer.Contact) {
+		known := l.search.candidates[peer.Contact]
+		if (known == nil || known.wave == 0) && !slices.Contains(near, peer.Contact) {
 			near = append(near, peer.Contact)
 		}
 	}
