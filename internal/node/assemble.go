@@ -2,7 +2,6 @@ package node
 
 import (
 	"crypto/ed25519"
-	"net/netip"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -98,18 +97,18 @@ func (n *node) buildParts() {
 	n.server.IsCaughtUp = n.isCaughtUp.Load
 	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, GetState: n.archive.GetState, WaitForHeader: n.recent.Headers.WaitForHeader, Fetch: n.fetchPiece})
 	n.buildMaintenance()
+	backend := gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n}
 	n.gateway = gateway.New(gateway.Config{
-		Backend:    gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n},
+		Backend:    backend,
 		Signers:    n.archive.Keeper.Signers,
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
 		IsCaughtUp: n.isCaughtUp.Load,
 		IsEntry:    config.HTTPListen != "", IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
 		BuildLocalReply: n.server.BuildReply,
-		IsUplinkBusy: func() bool {
-			return n.uplink.GetBacklog(netip.AddrPort{}, uplink.PriorityInteractive) > wire.BusyBacklog
-		},
-		Throttle: n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
+		FindHolders:     backend.findHolders,
+		IsUplinkBusy:    backend.isUplinkBusy,
+		Throttle:        n.uplink.NewThrottle(uplink.PriorityInteractive), BroadcastThrottle: n.uplink.NewThrottle(uplink.PriorityReply),
 	})
 	n.reachability = &reachability.Monitor{
 		Self: n.self, Endpoint: n.endpoint, Table: n.table, Mapping: config.PortMapping, Logger: n.logger,

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -9,6 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
 	"github.com/nuvola-mesh/nuvola/internal/node/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -32,6 +34,9 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 			return nil, err
 		}
 	}
+	if b.isOverloaded() {
+		return nil, gateway.ErrOverloaded
+	}
 	// The node follows its own referral, which has near slot holders and owners first. For a recent number, that saves the round trip that resolves it.
 	request.Seeds = b.node.server.SelectHolders(key, gatewaySeedCount)
 	result, err := b.node.fetchForCache(ctx, request)
@@ -39,6 +44,24 @@ func (b gatewayBackend) FetchReply(ctx context.Context, key content.Key, onSegme
 		return nil, err
 	}
 	return result.BuildReply(key.Kind), nil
+}
+
+// findHolders is gateway.Config.FindHolders.
+func (b gatewayBackend) findHolders(ctx context.Context, key content.Key) ([]gateway.Holder, int) {
+	if b.isOverloaded() {
+		return nil, 0
+	}
+	return b.FindHolders(ctx, key, b.node.server.SelectHolders(key, gatewaySeedCount))
+}
+
+// isOverloaded reports whether the node lacks the CPU or the uplink for a lookup. Native clients
+// fall back to entry nodes when a mesh is slow, and a lookup would repeat the one that they have abandoned.
+func (b gatewayBackend) isOverloaded() bool {
+	return b.node.endpoint.GetLateness() > wire.MaxBacklog || b.isUplinkBusy()
+}
+
+func (b gatewayBackend) isUplinkBusy() bool {
+	return b.node.uplink.GetBacklog(netip.AddrPort{}, uplink.PriorityInteractive) > wire.BusyBacklog
 }
 
 // shareCheckpoint shows the node's checkpoint to its fetcher, and reports whether it is current.

@@ -47,7 +47,8 @@ func createCheckedGateway(t *testing.T) *Gateway {
 func checkResponse(t *testing.T, path string, result response) {
 	const maxErrorSize = 1000
 	isResult := result.status == http.StatusOK && strings.HasPrefix(path, "/v1/") || result.status == http.StatusAccepted && strings.HasPrefix(path, "/v1/head/")
-	isError := (result.status == http.StatusBadRequest || result.status == http.StatusMethodNotAllowed) &&
+	lacksStripe := result.status == http.StatusNotFound && strings.HasPrefix(path, "/v1/stripe/")
+	isError := (lacksStripe || result.status == http.StatusBadRequest || result.status == http.StatusMethodNotAllowed) &&
 		strings.HasPrefix(result.contentType, "text/plain") && len(result.prefix) <= maxErrorSize
 	if !isResult && !isError {
 		t.Errorf("%.100q: got status %d, type %q and %d bytes: %.100q", path, result.status, result.contentType, len(result.prefix), result.prefix)
@@ -57,6 +58,7 @@ func checkResponse(t *testing.T, path string, result response) {
 var seedPaths = []string{
 	"/v1/header/7", "/v1/block/" + ledger.Hash{1}.Hex(), "/v1/copies/" + ledger.Hash{1}.Hex(), "/v1/body/latest", "/v1/tile/0", "/v1/peers", "/v1/checkpoint",
 	"/v1/ping", "/v1/head/1800000000000", "/v1/body/7/from/3/nonce/abc",
+	"/v1/stripe/body/7/2/3", "/v1/stripe/header/7/0/1", "/v1/stripe/body/7/0/0", "/v1/body/7/nonce/refer",
 	"/v1/<img>/1", "/v1/" + strings.Repeat("a", 2000) + "/1", "/v1/body/" + strings.Repeat("9", 2000),
 }
 

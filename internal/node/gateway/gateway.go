@@ -8,6 +8,7 @@
 //
 //	/v1/KIND/NUMBER, /v1/KIND/0xHASH   an encoded content.Reply
 //	/v1/KIND/BLOCK/from/INDEX          the same, without the segments before INDEX
+//	/v1/stripe/KIND/BLOCK/FIRST/STEP   the chunks FIRST, FIRST+STEP and so on of a payload that the node holds
 //	/v1/item/BLOCK/INDEX               a content.Reply with one transaction and its receipt
 //	/v1/bucket/BLOCK/QUERY             a content.Reply with buckets of the transaction index
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
@@ -28,7 +29,8 @@
 // The envelope of every content.Reply has the version of the node's lease.
 //
 // Status 429 means that the node is busy. A client does not ask it again before
-// Retry-After, which is 1 s where a transport has no headers.
+// Retry-After, which is 1 s where a transport has no headers. A node that is
+// overloaded, or whose lookups are mostly late, gives it instead of starting a lookup.
 //
 // /v1/head is a long poll. It waits for a checkpoint that is dated after TIME, in
 // Unix milliseconds, and has status 202 after 25 s without one. All clients that
@@ -41,6 +43,10 @@
 // If TEXT starts with "checkpoint", /v1/rotations gives a content.Reply with the checkpoint,
 // whose payload is the rotations. Earlier releases ignore TEXT, so one request serves both.
 //
+// If TEXT starts with "refer", a request for a whole body, receipts or block may have status 300.
+// The body is then a Referral in JSON, and the client joins the payload from the stripes of its
+// holders. A chunk has ChunkSize bytes. A stripe has status 404 and a text body if the node lacks the piece.
+//
 // Some proxies replace the bodies of statuses 404 and 504. If TEXT starts with "wrapped", those
 // responses have status 203 over HTTP, and the header Nuvola-Status has the real one.
 //
@@ -50,6 +56,9 @@
 //	client: path length u32 | path
 //	server: status u16 | body length u32 | body
 //
+// With ?request=PATH after SessionPath, the node answers PATH on a unidirectional
+// stream as soon as the session opens, which saves a round trip.
+//
 // # Concurrency
 //
 // A Gateway is safe for concurrent use. It runs no goroutine or timer while idle.
@@ -58,6 +67,7 @@ package gateway
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/netip"
@@ -75,10 +85,13 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
 )
 
+// ErrOverloaded is the error of a fetch that has started no lookup, because the node or the mesh is overloaded.
+var ErrOverloaded = errors.New("the node or the mesh is overloaded")
+
 // Backend is what a node provides to its gateway. Survey implements the last two methods.
 type Backend interface {
 	// FetchReply returns the reply for key, whose reference is a number or a hash. It may
-	// call onSegment as fetch.Request describes, and its errors are those of package fetch.
+	// call onSegment as fetch.Request describes, and its errors are ErrOverloaded and those of package fetch.
 	FetchReply(ctx context.Context, key content.Key, onSegment func(fetch.Segment)) (*content.Reply, error)
 	// GetState returns the node's commitment state.
 	GetState() *commitment.State
@@ -93,6 +106,8 @@ type Config struct {
 	Backend Backend
 	// BuildLocalReply returns the reply for a piece that the node itself has encoded, or nil. It may be nil.
 	BuildLocalReply func(content.Key) *content.Reply
+	// FindHolders is Survey.FindHolders with the node's own seeds. It may be nil, and requires BuildLocalReply.
+	FindHolders func(context.Context, content.Key) (holders []Holder, payloadSize int)
 	// PrivateKey is the node key, from which the certificates are derived.
 	PrivateKey ed25519.PrivateKey
 	// Signers has the lease and the rotations to serve. It may be nil.
@@ -162,6 +177,8 @@ func (g *Gateway) serveRequest(ctx context.Context, client netip.Addr, path stri
 	send(result)
 }
 
+func (g *Gateway) isUplinkBusy() bool { return g.config.IsUplinkBusy != nil && g.config.IsUplinkBusy() }
+
 func (g *Gateway) refuseRequest() response {
 	g.LimitedCount.Add(1)
 	return newTextResponse(http.StatusTooManyRequests, "request limit exceeded: retry later or use another node")
@@ -206,6 +223,8 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 		return g.serveLease(argument)
 	case name == "rotations":
 		return g.listRotations(argument, strings.HasPrefix(nonce, "checkpoint"))
+	case name == "stripe":
+		return g.serveStripe(client, argument)
 	case name == "copies":
 		return g.listCopies(ctx, argument)
 	}
@@ -213,7 +232,8 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 	if err != nil {
 		return response{}, err
 	}
-	return g.fetchPiece(ctx, client, key, firstIndex), nil
+	acceptsReferral := firstIndex == 0 && strings.HasPrefix(nonce, ReferralNonce)
+	return g.fetchPiece(ctx, client, key, firstIndex, acceptsReferral), nil
 }
 
 func parsePiecePath(kind, argument string) (key content.Key, firstIndex int, err error) {

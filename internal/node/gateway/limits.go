@@ -49,6 +49,7 @@ type limits struct {
 	fetchRate, surveys                              *rate.Limiter
 	longPolls, openRequests, fetches, bufferedBytes *budget
 	connections, broadcasts                         *semaphore.Weighted
+	lookups                                         *lookupGate
 }
 
 func newLimits() *limits {
@@ -60,6 +61,7 @@ func newLimits() *limits {
 		openRequests:  newBudget(maxOpenRequests, maxOpenRequestsPerHost),
 		fetches:       newBudget(maxFetchCount, maxFetchCount/hostShare),
 		bufferedBytes: newBudget(maxBufferedBytes, maxBufferedBytes/hostShare),
+		lookups:       newLookupGate(),
 		connections:   semaphore.NewWeighted(maxConnections),
 		broadcasts:    semaphore.NewWeighted(maxQueuedBroadcasts),
 	}

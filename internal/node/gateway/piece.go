@@ -17,12 +17,19 @@ import (
 )
 
 // fetchPiece returns the response for key as soon as its first segment has verified.
-func (g *Gateway) fetchPiece(ctx context.Context, client netip.Addr, key content.Key, firstIndex int) response {
-	if key.Kind != content.KindHeader && g.config.IsUplinkBusy != nil && g.config.IsUplinkBusy() {
+func (g *Gateway) fetchPiece(
+	ctx context.Context, client netip.Addr, key content.Key, firstIndex int, acceptsReferral bool,
+) response {
+	if key.Kind != content.KindHeader && g.isUplinkBusy() {
 		return g.refuseRequest()
 	}
 	if reply := g.pieces.findReply(g.config.Backend.GetState(), key); reply != nil {
 		return newCompleteResponse(key.Kind, reply, firstIndex)
+	}
+	if acceptsReferral {
+		if referral, isReferred := g.referToHolders(ctx, client, key); isReferred {
+			return referral
+		}
 	}
 	shared := g.pieces.joinFetch(ctx, client, key)
 	if shared == nil {
@@ -31,6 +38,8 @@ func (g *Gateway) fetchPiece(ctx context.Context, client netip.Addr, key content
 	var upgrade *fetch.UpgradeError
 	var absence *fetch.AbsenceError
 	switch progress := shared.waitUntil(ctx, func() bool { return shared.encoding != nil }); {
+	case errors.Is(progress.err, ErrOverloaded):
+		return g.refuseRequest()
 	case errors.As(progress.err, &upgrade):
 		return newReplyResponse(http.StatusGatewayTimeout, cacheNever, &upgrade.Envelope, nil)
 	case errors.As(progress.err, &absence):

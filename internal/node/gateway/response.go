@@ -74,7 +74,7 @@ func (g *Gateway) writeBody(ctx context.Context, stream transport.Stream, result
 	} else if result.isBroadcast && g.config.BroadcastThrottle != nil {
 		throttle = g.limits.limitBroadcast(g.config.BroadcastThrottle)
 	}
-	paced := transport.EnforceProgress(ctx, stream, throttle)
+	paced := transport.EnforceProgress(ctx, &stallTolerantStream{Stream: stream, graceLeft: maxStallGrace}, throttle)
 	if _, err := paced.Write(result.prefix); err != nil || result.rest == nil {
 		return
 	}

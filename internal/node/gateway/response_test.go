@@ -8,8 +8,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 )
 
 type pipeStream struct{ net.Conn }
@@ -34,10 +32,26 @@ func TestResponseSurvivesRetransmissionBehindDeepQueue(t *testing.T) {
 	if size := readAfterStall(2 * time.Second); size != bodySize {
 		t.Errorf("got %d bytes after a stall of 2 s, expected %d", size, bodySize)
 	}
-	size := readAfterStall(8 * time.Second)
-	knownissue.ExpectFailure(t, "F182", func(t testing.TB) {
-		if size != bodySize {
-			t.Errorf("got %d bytes after a stall of 8 s, expected %d", size, bodySize)
+	if size := readAfterStall(8 * time.Second); size != bodySize {
+		t.Errorf("got %d bytes after a stall of 8 s, expected %d", size, bodySize)
+	}
+}
+
+func TestSlowReaderGetsTheGraceOnlyOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := net.Pipe()
+		go func() {
+			defer writer.Close()
+			result := newResponse(http.StatusOK, replyContentType, cacheNever, make([]byte, 1<<20))
+			new(Gateway).writeBody(t.Context(), pipeStream{writer}, result)
+		}()
+		readCount := 0
+		for err := error(nil); err == nil; readCount++ {
+			time.Sleep(7 * time.Second)
+			_, err = io.CopyN(io.Discard, reader, 16<<10)
+		}
+		if readCount != 3 {
+			t.Errorf("read %d failed, expected read 3 of one in 7 s", readCount)
 		}
 	})
 }

@@ -152,7 +152,15 @@ func (s *pieceSource) obtainReply(
 			return reply, true, nil
 		}
 	}
-	reply, err = s.config.Backend.FetchReply(ctx, key, onSegment)
+	lookup := s.limits.lookups.startLookup()
+	if lookup == nil {
+		return nil, false, ErrOverloaded
+	}
+	reply, err = s.config.Backend.FetchReply(ctx, key, func(segment fetch.Segment) {
+		lookup.end(true)
+		onSegment(segment)
+	})
+	lookup.end(err == nil)
 	return reply, false, err
 }
 

@@ -19,6 +19,10 @@ const (
 	listedPeerCount = 12
 	// sampledPeerCount peers include that many with a slot when a quarter have a slow uplink.
 	sampledPeerCount = 16
+	// candidateCount peers include several of a region with 5% of the nodes.
+	candidateCount = 96
+	// The round trips to the nodes of one region lie within about distanceBandWidth.
+	distanceBandWidth = 20 * time.Millisecond
 	// If under 1/minKeeperShare of the peers keep a slot, the mesh is small or mostly slow, and all must carry sessions.
 	minKeeperShare = 3
 	// peerListLifetime is short because Chrome penalizes each handshake with a dead node.
@@ -90,23 +94,55 @@ func (s *Survey) ListPeers(ctx context.Context) []Peer {
 func (s *Survey) renewPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
 	defer cancel()
-	startTime := time.Now()
-	peers := queryContacts(s.Table.SamplePeers(0, 0, sampledPeerCount, time.Now()), func(contact wire.Contact) Peer {
-		peer, pong := Peer{NodeID: contact.ID(), PublicKey: contact.PublicKey, Address: contact.Address}, new(wire.Pong)
-		if s.Endpoint.Exchange(ctx, contact, new(wire.Ping), pong) == nil {
-			peer.RoundTripMilliseconds = time.Since(startTime).Milliseconds()
-			peer.keepsSlot = pong.Status.SlotStart != 0
-			for _, hash := range pong.CertificateHashes[:min(2, len(pong.CertificateHashes))] {
-				peer.CertificateHashes = append(peer.CertificateHashes, hash)
-			}
+	var candidates []routing.Peer
+	for _, contact := range s.Table.SamplePeers(0, 0, candidateCount, time.Now()) {
+		if peer, isKnown := s.Table.GetPeer(contact); isKnown {
+			candidates = append(candidates, peer)
 		}
-		return peer
-	})
+	}
+	sample := spreadByDistance(candidates, (*routing.Peer).GetMinRoundTrip)
+	peers := queryContacts(sample, func(contact wire.Contact) Peer { return s.pingPeer(ctx, contact) })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.peers = selectGateways(slices.DeleteFunc(peers, func(peer Peer) bool { return peer.CertificateHashes == nil }))
 	close(s.renewed)
 	s.surveyTime, s.useCount, s.renewed = time.Now(), 0, nil
+}
+
+// spreadByDistance returns sampledPeerCount of candidates, which are in random order. Every second one is from the
+// distance that the result has least of, so that a page in a small region finds a near node. The others ignore
+// distances, because a peer can choose its own by answering late.
+func spreadByDistance(candidates []routing.Peer, getRoundTrip func(*routing.Peer) time.Duration) (sample []wire.Contact) {
+	bandSizes := make(map[time.Duration]int)
+	getBand := func(index int) time.Duration { return getRoundTrip(&candidates[index]) / distanceBandWidth }
+	for len(sample) < sampledPeerCount && len(candidates) > 0 {
+		selected := 0
+		for index := range candidates {
+			if len(sample)%2 == 1 && bandSizes[getBand(index)] < bandSizes[getBand(selected)] {
+				selected = index
+			}
+		}
+		bandSizes[getBand(selected)]++
+		sample = append(sample, candidates[selected].Contact)
+		candidates = slices.Delete(candidates, selected, selected+1)
+	}
+	return sample
+}
+
+// pingPeer returns a Peer without certificates if contact does not answer.
+func (s *Survey) pingPeer(ctx context.Context, contact wire.Contact) Peer {
+	startTime := time.Now()
+	peer := Peer{NodeID: contact.ID(), PublicKey: contact.PublicKey, Address: contact.Address}
+	var pong wire.Pong
+	if s.Endpoint.Exchange(ctx, contact, new(wire.Ping), &pong) != nil || len(pong.CertificateHashes) == 0 {
+		return peer
+	}
+	peer.RoundTripMilliseconds = time.Since(startTime).Milliseconds()
+	peer.keepsSlot = pong.Status.SlotStart != 0
+	for _, hash := range pong.CertificateHashes[:min(2, len(pong.CertificateHashes))] {
+		peer.CertificateHashes = append(peer.CertificateHashes, hash)
+	}
+	return peer
 }
 
 // selectGateways prefers the peers that keep a slot, because they have a fast uplink and monthly upload to spare.

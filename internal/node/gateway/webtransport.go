@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/binary"
+	"io"
 	"net/http"
 	"net/netip"
 	"time"
@@ -18,6 +19,9 @@ import (
 
 // SessionPath is the URL path of WebTransport sessions.
 const SessionPath = "/v1/session"
+
+// SessionRequestKey is the query parameter of SessionPath that holds the path of a first request.
+const SessionRequestKey = "request"
 
 const (
 	// maxPathSize holds the longest kind, a hash, a segment index and a nonce.
@@ -54,11 +58,20 @@ func (g *Gateway) ServeConnection(conn *quic.Conn) {
 	closeConnection := func(code http3.ErrCode, reason string) {
 		_ = conn.CloseWithError(quic.ApplicationErrorCode(code), reason)
 	}
-	if !g.limits.connections.TryAcquire(1) {
-		closeConnection(http3.ErrCodeExcessiveLoad, "connection limit exceeded")
-		return
-	}
-	defer g.limits.connections.Release(1)
+	// The connection sends its settings before the handshake ends, which saves the browser a round trip.
+	// Until then its address may be forged, so it does not count toward the limit.
+	go func() {
+		select {
+		case <-conn.HandshakeComplete():
+		case <-conn.Context().Done():
+			return
+		}
+		if g.limits.connections.TryAcquire(1) {
+			context.AfterFunc(conn.Context(), func() { g.limits.connections.Release(1) })
+		} else {
+			closeConnection(http3.ErrCodeExcessiveLoad, "connection limit exceeded")
+		}
+	}()
 	defer time.AfterFunc(maxConnectionAge, func() { closeConnection(http3.ErrCodeNoError, "connection age limit reached") }).Stop()
 	if err := g.getServer().ServeQUICConn(conn); err != nil {
 		closeConnection(http3.ErrCodeInternalError, err.Error())
@@ -82,6 +95,9 @@ func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // It is a UDP address.
+	if path := request.URL.Query().Get(SessionRequestKey); path != "" {
+		go g.pushResponse(session, remote, path)
+	}
 	for {
 		ctx, cancel := context.WithTimeout(session.Context(), sessionIdleTimeout)
 		stream, err := session.AcceptStream(ctx)
@@ -102,10 +118,24 @@ func (g *Gateway) serveStream(stream sessionStream) {
 	if err != nil {
 		return
 	}
-	g.serveRequest(stream.Context(), stream.remote.Addr(), string(path), func(result response) {
+	g.answerOnStream(stream.Context(), stream, string(path))
+}
+
+// pushResponse answers the request in a session's URL.
+func (g *Gateway) pushResponse(session *webtransport.Session, remote netip.AddrPort, path string) {
+	stream, err := session.OpenUniStreamSync(session.Context())
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	g.answerOnStream(stream.Context(), pushStream{stream, http.NoBody, remote}, path)
+}
+
+func (g *Gateway) answerOnStream(ctx context.Context, stream transport.Stream, path string) {
+	g.serveRequest(ctx, stream.RemoteAddress().Addr(), path, func(result response) {
 		header := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint16(nil, uint16(result.status)), uint32(result.size))
 		result.prefix = append(header, result.prefix...)
-		g.writeBody(stream.Context(), stream, result)
+		g.writeBody(ctx, stream, result)
 	})
 }
 
@@ -116,3 +146,14 @@ type sessionStream struct {
 }
 
 func (s sessionStream) RemoteAddress() netip.AddrPort { return s.remote }
+
+// pushStream adapts a unidirectional WebTransport stream to transport.Stream.
+type pushStream struct {
+	*webtransport.SendStream
+	io.Reader
+	remote netip.AddrPort
+}
+
+func (s pushStream) SetDeadline(deadline time.Time) error { return s.SetWriteDeadline(deadline) }
+
+func (s pushStream) RemoteAddress() netip.AddrPort { return s.remote }

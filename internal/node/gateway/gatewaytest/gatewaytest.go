@@ -22,9 +22,10 @@ import (
 
 // Server is a gateway without a node. It names itself as the only peer and holder.
 type Server struct {
-	// IsUplinkBusy and BuildLocalReply are those of gateway.Config.
+	// IsUplinkBusy, BuildLocalReply and FindHolders are those of gateway.Config.
 	IsUplinkBusy    func() bool
 	BuildLocalReply func(content.Key) *content.Reply
+	FindHolders     func(context.Context, content.Key) ([]gateway.Holder, int)
 	// Fetch and Throttle are inputs of Start. Throttle is optional.
 	Fetch    func(context.Context, content.Key, func(fetch.Segment)) (*content.Reply, error)
 	Throttle transport.Throttle
@@ -53,7 +54,7 @@ func (s *Server) Start(t testing.TB) *Server {
 		t.Fatal(err)
 	}
 	served := gateway.New(gateway.Config{
-		IsUplinkBusy: s.IsUplinkBusy, BuildLocalReply: s.BuildLocalReply,
+		IsUplinkBusy: s.IsUplinkBusy, BuildLocalReply: s.BuildLocalReply, FindHolders: s.FindHolders,
 		Backend: backend{s}, PrivateKey: privateKey, Throttle: s.Throttle,
 	})
 	s.Gateway = served

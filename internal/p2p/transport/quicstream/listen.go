@@ -39,6 +39,7 @@ const (
 // SecondaryProtocol serves QUIC connections of another application protocol on the node's port.
 type SecondaryProtocol interface {
 	GetTLSConfig() *tls.Config
+	// ServeConnection may be called before the handshake has ended.
 	ServeConnection(conn *quic.Conn)
 }
 
@@ -71,7 +72,8 @@ func (s *Streams) Serve(privateKey ed25519.PrivateKey, handler transport.Handler
 	s.transport.StatelessResetKey = new(quic.StatelessResetKey(sha256.Sum256(append([]byte("nuvola stateless reset"), privateKey.Seed()...))))
 	s.limitConnections(transport.NewQuotaWithOverflow(maxIncomingConnections, maxConnectionsPerHost, overflowCapacity))
 	streamQuota := transport.NewQuotaWithOverflow(maxIncomingStreams, maxStreamsPerConnection, overflowCapacity)
-	listener, err := s.transport.Listen(tlsConfig, config)
+	// Without session tickets no data arrives before the handshake ends, but the secondary protocol can send some.
+	listener, err := s.transport.ListenEarly(tlsConfig, config)
 	if err != nil {
 		return fmt.Errorf("listen for QUIC: %w", err)
 	}
