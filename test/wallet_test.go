@@ -96,6 +96,7 @@ func TestBrowserClient(t *testing.T) {
 	}
 	runSDKTests(t, "browser.test.ts", mesh, "NUVOLA_FORGER_URLS="+strings.Join(forgerURLs, ","))
 	runSDKTests(t, "policy.test.ts", mesh)
+	runSDKTests(t, "referral.test.ts", mesh, startReferrer(t)...)
 }
 
 func TestProviderEqualsRPCEndpoint(t *testing.T) {

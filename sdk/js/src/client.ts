@@ -139,7 +139,8 @@ export class NuvolaClient {
       runQuery: (query, signal) => this.#runOperation(query, signal),
     });
     this.#heads = new HeadFollower({
-      getView: () => this.#checkpoints.getView(),
+      // A head that was verified under a lease is no longer current once that has expired.
+      getView: () => (this.#leases?.tracker.checkExpiry() ? undefined : this.#checkpoints.getView()),
       fetchHeader: (block, signal) => {
         if (typeof block === 'number') return this.#fetchNumber({ kind: 'header' }, block, { signal });
         return block === 'latest' ? this.#fetchLatest({ kind: 'header' }, { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal });
@@ -328,12 +329,12 @@ export class NuvolaClient {
     await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
     const [pieceQuery, witnessQuery] = this.#queries.buildPieceQueries(anchor, key, options.onTrace);
     return requireKnownFork(await this.#runTask(options.signal, async (signal) => {
-      const runQueries = async (): Promise<Piece> => {
-        const clock = new FetchClock();
+      const runQueries = async (onEstimate: Query<unknown>['onEstimate']): Promise<Piece> => {
+        const clock = new FetchClock(performance.now());
         clock.progressTime -= stall?.durationMs ?? 0;
         try {
           for (;;) {
-            const piece = await new Operation(this.#pool, pieceQuery, signal, clock).run();
+            const piece = await new Operation(this.#pool, { ...pieceQuery, onEstimate }, signal, clock).run();
             if (piece) return piece;
             await new Operation(this.#pool, witnessQuery, signal, clock).run();
           }
@@ -341,7 +342,8 @@ export class NuvolaClient {
           if (stall) stall.durationMs = performance.now() - clock.progressTime;
         }
       };
-      const fetchPiece = (): Promise<Piece> => this.#runUnderAnchor(anchor, signal, runQueries, ({ number }) => number);
+      const fetchPiece = (onEstimate?: Query<unknown>['onEstimate']): Promise<Piece> =>
+        this.#runUnderAnchor(anchor, signal, () => runQueries(onEstimate), ({ number }) => number);
       for (;;) {
         const received = await this.#witnesses.fetchWithWitnesses(key, fetchPiece, signal, options.onTrace);
         const piece = refreshPiece(key, received, this.#checkpoints.getView());

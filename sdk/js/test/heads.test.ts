@@ -195,3 +195,14 @@ test('a second subscription starts with neither a replaced nor a stale head', as
   ledger.time += 60_000;
   assert.match(String(await readFirstEvent()), /^UnavailableError.*60 s old/);
 });
+
+test('a polled latest block is not returned once the lease has expired', async (t) => {
+  const ledger = new Ledger();
+  const expiryTime = ledger.time + 5000;
+  const client = await createClient(Array<RequestListener>(3).fill(ledger.serveRequest), { now: () => ledger.time, timeoutMs: 1000 }, { expiryTime });
+  t.after(() => client.close());
+  await new Promise((resolve) => client.subscribeHeads(resolve));
+  assert.equal((await client.fetchPiece('header', 'latest')).number, 5);
+  ledger.time = expiryTime;
+  await assert.rejects(client.fetchPiece('header', 'latest'), { name: 'LeaseExpiredError' });
+});

@@ -154,7 +154,7 @@ test('a client asks for leases again 10 s after a wait without a quorum, and an 
     let honest = initial;
     // Only a request for the lease can expose the forger.
     const serveRequest: RequestListener = (request, response) => (request.url?.startsWith('/v1/lease/') ? honest : forger)(request, response);
-    const client = await createClient([forger, serveRequest, serveRequest], { timeoutMs: 2000 });
+    const client = await createClient([forger, serveRequest, serveRequest], { timeoutMs: 500 });
     await client.fetchPiece('header', 2);
     honest = createGateway(HONEST_GROUP);
     offsetMs += intervalMs;

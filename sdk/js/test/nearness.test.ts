@@ -9,6 +9,7 @@ for (const [name, listedMs, referrerMs, measuredMs, expected] of [
   ['the nearest referrer, on a weak link', [25, 90, 180], 175, [175, 330], [25, true]],
   ['a client that is far from all its peers', [25, 90, 150, 190], 200, [195, 200], [190, true]],
   ['the same, with no listed node of its region', [25, 90, 150], 200, [195, 200], [150, false]],
+  ['the same, with one retransmitted handshake', [25, 105, 165, 225], 253, [252, 253, 253, 253, 383], [225, true]],
 ] satisfies [string, number[], number, number[], [number, boolean]][]) {
   test(`the nearest referral: ${name}`, () => {
     const [nearest] = rankReferrals(listedMs.map((roundTripMs) => ({ roundTripMs })), referrerMs, measuredMs);

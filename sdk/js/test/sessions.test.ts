@@ -6,6 +6,7 @@ import { NuvolaClient, type StateStorage } from '../src/index.js';
 import { Body } from '../src/mesh/body.js';
 import type { GatewayRequest, GatewayResponse } from '../src/mesh/connection.js';
 import type { Referral } from '../src/mesh/directory.js';
+import { Peer } from '../src/mesh/peer.js';
 import { Session } from '../src/mesh/session.js';
 import { BLOCK, CHECKPOINT_TIME, getReply, NETWORK, startServer, waitUntil } from './fixtures.js';
 
@@ -17,6 +18,7 @@ const FAR_PORT = 2000;
 class Mesh {
   /** By port: the vector with which a node answers. Other nodes are down. */
   readonly vectorNames = new Map<number, string>();
+  readonly openPorts = new Set<number>();
   hasEntryNodes = true;
 
   constructor(t: TestContext) {
@@ -41,12 +43,15 @@ class Mesh {
   #createSession(url: string): Pick<Session, keyof Session> {
     let close!: () => void;
     const closed = new Promise<void>((resolve) => (close = resolve));
+    const port = Number(new URL(url).port);
+    this.openPorts.add(port);
+    void closed.then(() => this.openPorts.delete(port));
     const sendRequest = ({ sizeLimit, signal, onProgress }: GatewayRequest): Promise<GatewayResponse> => {
       const reply = this.#findReply(url);
       if (!reply) return Promise.reject(new Error('the node is down'));
       return Promise.resolve({ status: 200, mayBeCached: false, body: new Body(new Blob([Uint8Array.from(reply)]).stream(), sizeLimit, signal, onProgress) });
     };
-    return { url, transport: 'webtransport', closed, close, closeWhenIdle: close, needsRotation: () => false, sendRequest };
+    return { url, transport: 'webtransport', closed, close, closeWhenIdle: close, needsRotation: () => false, sendRequest, acceptResponse: sendRequest };
   }
 }
 
@@ -109,4 +114,23 @@ test('a far node is dialed if the other referrers have none', async (t) => {
   // By then, every entry node is live and can be asked in place of another.
   await Promise.all([...clients.map(assertFetchSucceeds), scheduler.wait(2000).then(() => farPorts.push(FAR_PORT))]);
   for (const client of clients) client.close();
+});
+
+test('a near session displaces a far one', async (t) => {
+  const mesh = new Mesh(t);
+  const ports = [1001, 1002, FAR_PORT];
+  for (const port of [...ports, 1003]) mesh.vectorNames.set(port, 'block by number');
+  t.mock.method(Peer.prototype, 'recordRoundTrip', function (this: Peer) {
+    const isFar = this.connection.url.endsWith(`:${FAR_PORT}`);
+    this.roundTripMs = isFar ? 900 : 1;
+    if (isFar) ports.push(1003);
+  });
+  const client = (await mesh.createClientFactory(Array<number[]>(6).fill(ports)))();
+  t.after(() => client.close());
+  const signal = AbortSignal.timeout(30_000);
+  while (!mesh.openPorts.has(1003) || mesh.openPorts.size !== 3) {
+    await assertFetchSucceeds(client);
+    await scheduler.wait(100, { signal });
+  }
+  assert.deepEqual([...mesh.openPorts].sort(), [1001, 1002, 1003]);
 });

@@ -1,49 +1,17 @@
 import assert from 'node:assert/strict';
-import { randomBytes } from 'node:crypto';
 import type { RequestListener, ServerResponse } from 'node:http';
 import { test } from 'node:test';
 import { scheduler } from 'node:timers/promises';
 
-import { RLP } from '@ethereumjs/rlp';
-import { keccak_256 } from '@noble/hashes/sha3.js';
-
-import { decodeHex, encodeHex } from '../src/bytes.js';
 import { type ClientOptions, NuvolaClient, parseNetwork, type StateStorage, trustHash, trustSigners, verifyReply } from '../src/index.js';
 import { type Key, parseKind, parseReference } from '../src/key.js';
 import { Body } from '../src/mesh/body.js';
 import { Download } from '../src/mesh/download.js';
 import { Manifest } from '../src/verify/manifest.js';
 import { requireKnownFork } from '../src/verify/reply.js';
-import { runToEnd, type Task } from '../src/verify/task.js';
-import { computeListRoot, encodeReference, ListTrie, type TrieNode } from '../src/verify/trie.js';
+import type { Task } from '../src/verify/task.js';
 import { BLOCK, CHECKPOINT_TIME, createClient, getReply, isProbe, NETWORK, REPLY_HEADERS, serveVector, startServer, VECTORS, waitUntil } from './fixtures.js';
-import { encodeFrame } from './zstd.js';
-
-const TRANSACTIONS = Array.from({ length: 128 }, () => RLP.encode([randomBytes(2000)]));
-const EMPTY_LIST = RLP.encode([]);
-const HEADER = RLP.encode([
-  new Uint8Array(32), keccak_256(EMPTY_LIST), new Uint8Array(20), new Uint8Array(32), decodeHex(runToEnd(computeListRoot(TRANSACTIONS, (value) => value))),
-  new Uint8Array(32), new Uint8Array(256), 1, 1, 0, 0, 0, '', new Uint8Array(32), new Uint8Array(8),
-]);
-const HASH = encodeHex(keccak_256(HEADER));
-const BODY = RLP.encode([TRANSACTIONS.map((encoded) => RLP.decode(encoded)), []]);
-const [[CHECKPOINT]] = RLP.decode(getReply('block by hash')) as [[Uint8Array]];
-
-/** Returns the reply for the body, in segments of `itemCount` transactions. */
-function encodeReply(firstIndex: number, itemCount = 16): Uint8Array {
-  const runs = Array.from({ length: TRANSACTIONS.length / itemCount }, (_, index) =>
-    Buffer.concat([...TRANSACTIONS, EMPTY_LIST].slice(index * itemCount, (index + 1) * itemCount % TRANSACTIONS.length || undefined)));
-  const [trie, references] = [new ListTrie(TRANSACTIONS.length), [] as Uint8Array[]];
-  function* collectReferences(node: TrieNode): Task<Uint8Array> {
-    if (node.end - node.start > 16) return yield* encodeReference(yield* trie.encodeParent(node, collectReferences));
-    const reference = yield* trie.encodeReference(node, (index) => TRANSACTIONS[index] ?? assert.fail());
-    references.push(reference.subarray(1));
-    return reference;
-  }
-  runToEnd(collectReferences({ start: 0, end: TRANSACTIONS.length, depth: 0 }));
-  const manifest = RLP.encode([runs.map((run) => [encodeFrame(run).length, run.length, itemCount]), references]);
-  return RLP.encode([[CHECKPOINT, 1, 1, '', '', HEADER], Buffer.concat([manifest, ...runs.slice(firstIndex).map(encodeFrame)])]);
-}
+import { BODY, encodeReply, HASH } from './segmented-body.js';
 
 type Sender = (response: ServerResponse, firstIndex: number) => unknown;
 
@@ -97,14 +65,14 @@ for (const [name, expectedRejections, sendPart] of [
   });
 }
 
-test('a relay is not banned for a frame that only another decoder accepts', async () => {
+test('a gateway is banned for a frame that does not decompress', async () => {
   const reply = Buffer.from(encodeReply(0));
   reply[reply.indexOf(Buffer.from('28b52ffd', 'hex'))] = 0;
   let isRepaired = false;
   const client = await createClient([(_, response) => response.writeHead(200, REPLY_HEADERS).end(isRepaired ? encodeReply(0) : reply)]);
   await assert.rejects(client.fetchForTrustedHash('body', HASH), /decompress segment/);
   isRepaired = true;
-  assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+  await assert.rejects(client.fetchForTrustedHash('body', HASH), /banned for forgery/);
 });
 
 test('segments of other boundaries do not keep an honest reply from completing', async () => {

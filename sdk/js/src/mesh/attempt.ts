@@ -20,7 +20,6 @@ export const FLIGHT_SIZE = 16 << 10;
 
 /** One request of a query. */
 export class Attempt {
-  readonly controller = new AbortController();
   isOverdue = false;
   receivedSize = 0;
   /** The bytes since the newest response of the query began. */
@@ -63,6 +62,18 @@ export class Attempt {
   recordVerification(size: number, now: number): void {
     this.#size = size;
     this.#verifiedTime = now;
+  }
+
+  /** Restarts the wait for a live peer's response. */
+  deferFirstByte(now: number): void {
+    if (this.isOverdue || this.firstByteTime !== undefined || !this.peer.isLive(this.startTime)) return;
+    this.#extendedDeadline = Math.max(this.#extendedDeadline, now + this.downlink.getHedgeDelayMs());
+  }
+
+  /** Assumes the mean rate since the first byte. */
+  estimateRemainingMs(now: number): number {
+    const elapsedMs = now - (this.firstByteTime ?? now);
+    return elapsedMs > 0 ? (elapsedMs * (this.#size - this.receivedSize)) / this.receivedSize : Infinity;
   }
 
   /** Credits time in which the client did not read. */

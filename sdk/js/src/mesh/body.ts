@@ -14,7 +14,7 @@ export class Body {
   #buffer = EMPTY_BYTES;
 
   /** `signal` cancels the stream, and must abort after the last read. */
-  constructor(stream: ReadableStream<Uint8Array>, private readonly sizeLimit: number, readonly signal: AbortSignal, private readonly onProgress?: (byteCount: number) => void) {
+  constructor(stream: ReadableStream<Uint8Array>, private readonly sizeLimit: number, readonly signal: AbortSignal, public onProgress?: (byteCount: number) => void) {
     this.#reader = stream.getReader();
     const cancelStream = (): void => void Promise.allSettled([this.#reader.cancel()]);
     if (signal.aborted) cancelStream();

@@ -11,6 +11,9 @@ const MAX_BACKOFF_MS = 2000;
 export class Budget {
   tokenCount = CAPACITY;
 
+  /** `drawRandom` spreads the backoffs. */
+  constructor(readonly drawRandom: () => number = Math.random) {}
+
   recordSuccess(): void {
     this.tokenCount = Math.min(this.tokenCount + SUCCESS_TOKENS, CAPACITY);
   }
@@ -43,7 +46,7 @@ export class Allowance {
   startBackoff(replyTimeoutMs: number, now: number): void {
     if (this.backoffEndTime < Infinity) return;
     this.#backoffMs = Math.min(2 * Math.max(this.#backoffMs, replyTimeoutMs), MAX_BACKOFF_MS);
-    this.backoffEndTime = now + this.#backoffMs - Math.random() * Math.min(this.#backoffMs / 2, MAX_BACKOFF_MS / 4);
+    this.backoffEndTime = now + this.#backoffMs - this.budget.drawRandom() * Math.min(this.#backoffMs / 2, MAX_BACKOFF_MS / 4);
   }
 
   /** Reports whether a backoff has just ended, which allows one request without tokens. */

@@ -3,6 +3,7 @@ import { Body } from './body.js';
 
 export const STATUS_OK = 200;
 export const STATUS_NOT_YET_AVAILABLE = 202;
+export const STATUS_REFERRAL = 300;
 export const STATUS_NOT_FOUND = 404;
 export const STATUS_UNAVAILABLE = 504;
 /** The statuses whose body is an encoded reply. */
@@ -37,6 +38,8 @@ export interface GatewayRequest {
   /** Cancels the request. It must also abort after the response has been read. */
   signal: AbortSignal;
   bypassesCaches?: boolean;
+  /** Lets the node of a session answer with `STATUS_REFERRAL`. */
+  acceptsReferral?: boolean;
   onProgress?: (byteCount: number) => void;
 }
 

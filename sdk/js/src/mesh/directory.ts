@@ -17,10 +17,14 @@ const HOST_SCOPES = [
 ];
 
 /** A node that accepts WebTransport sessions. */
-export interface Referral {
+export interface SessionAddress {
   address: string;
   url: string;
   certificateHashes: Uint8Array[];
+}
+
+/** A node that a gateway has listed. */
+export interface Referral extends SessionAddress {
   /** The referrer's round trip to the node. */
   roundTripMs: number;
   /** When the client got the referral, in Unix milliseconds. */
@@ -40,12 +44,18 @@ export function canRefer(referrerUrl: string, targetUrl: string): boolean {
   return !UNUSABLE_HOST.test(new URL(targetUrl).hostname) && getScope(targetUrl) >= getScope(referrerUrl);
 }
 
-function parseReferral(fields: Record<string, unknown>): Referral {
+export function parseSessionAddress(fields: Record<string, unknown>): SessionAddress {
   const address = parseAddress(fields.address);
   return {
     address,
     url: new URL(`https://${address}`).origin,
     certificateHashes: parseArray('certificate_hashes', fields.certificate_hashes, parseHash).slice(0, MAX_CERTIFICATE_COUNT),
+  };
+}
+
+function parseReferral(fields: Record<string, unknown>): Referral {
+  return {
+    ...parseSessionAddress(fields),
     roundTripMs: parseInteger('round_trip_ms', fields.round_trip_ms ?? 0, 0),
     time: parseInteger('time', fields.time, 0),
   };

@@ -5,11 +5,14 @@ export interface Stall {
 
 /** The progress that all queries of one fetch share, so that none of them restarts the timeout. Times are values of `performance.now()`. */
 export class FetchClock {
-  readonly startTime = performance.now();
   /** When the timeout last restarted. */
-  progressTime = this.startTime;
+  progressTime: number;
   /** When a query that this fetch can wait behind last finished. */
   queueTime = -Infinity;
   /** By the index of the first segment: the size of a response when it last restarted the timeout. */
   readonly progressSizes = new Map<number, number>();
+
+  constructor(readonly startTime: number) {
+    this.progressTime = startTime;
+  }
 }

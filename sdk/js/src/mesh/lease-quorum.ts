@@ -78,8 +78,8 @@ export class LeaseQuorum {
     return isWithin(this.#answerTimes.get(peer) ?? -Infinity, CHECK_INTERVAL_MS);
   }
 
-  #canAsk({ connection, probeDeadline, busyEndTime }: Peer): boolean {
-    return probeDeadline === undefined && performance.now() >= busyEndTime && !this.pool.isBanned(connection.url);
+  #canAsk({ connection, probe, busyEndTime }: Peer): boolean {
+    return !probe && performance.now() >= busyEndTime && !this.pool.isBanned(connection.url);
   }
 
   #askPeer(peer: Peer): void {

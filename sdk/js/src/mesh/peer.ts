@@ -1,4 +1,4 @@
-import { BusyError, type Connection } from './connection.js';
+import type { Connection } from './connection.js';
 
 /** A failed peer is asked last for this long, which is about the QUIC idle timeout. */
 const DEMOTION_MS = 30_000;
@@ -31,8 +31,8 @@ export class Peer<C extends Connection = Connection> {
   nextProbeTime = 0;
   lastReceiveTime = -Infinity;
   roundTripMs: number | undefined;
-  /** When the probe in progress becomes late. */
-  probeDeadline: number | undefined;
+  /** The probe in progress, which is late after `deadline`. */
+  probe: { startTime: number; deadline: number; roundTripCount: number } | undefined;
 
   constructor(readonly connection: C) {}
 
@@ -42,7 +42,7 @@ export class Peer<C extends Connection = Connection> {
   }
 
   isSilent(now: number): boolean {
-    return now >= (this.probeDeadline ?? Infinity);
+    return now >= (this.probe?.deadline ?? Infinity);
   }
 
   /** Returns the round trips that a request takes. */
@@ -66,10 +66,11 @@ export class Peer<C extends Connection = Connection> {
     this.isSuspect = false;
   }
 
-  recordFailure(error?: unknown): void {
-    if (error instanceof BusyError) this.busyEndTime = performance.now() + Math.min(error.delayMs, DEMOTION_MS);
+  /** `busyMs` is the time for which the peer refuses requests. */
+  recordFailure(now: number, busyMs?: number): void {
+    if (busyMs !== undefined) this.busyEndTime = now + Math.min(busyMs, DEMOTION_MS);
     // Concurrent requests that fail together count once.
-    if (this.demotionEndTime <= performance.now()) this.failureCount++;
-    this.demotionEndTime = performance.now() + DEMOTION_MS;
+    if (this.demotionEndTime <= now) this.failureCount++;
+    this.demotionEndTime = now + DEMOTION_MS;
   }
 }

@@ -1,15 +1,13 @@
 import type { SavedState } from '../storage.js';
-import type { Attempt } from './attempt.js';
-import { Budget } from './budget.js';
-import { type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
-import { Downlink } from './downlink.js';
-import type { FetchClock } from './fetch-clock.js';
+import { BusyError, type Connection, createHttpConnection, MAX_CONTROL_SIZE, type Transport } from './connection.js';
+import { Dialer } from './dialer.js';
+import type { Action, Event } from './events.js';
 import { Peer, SILENCE_TIMEOUT_MS } from './peer.js';
+import { PeerTable } from './peer-table.js';
 import { runWithRenewableTimeout } from './renewable-timer.js';
+import { Scheduler } from './scheduler.js';
 import type { Session } from './session.js';
 
-/** Outlasts a page's visit, and still lets a repaired entry node return. */
-const BAN_MS = 60 * 60_000;
 const ROUND_TRIP_SLOT = 'round-trips';
 /** Round-trip times change with the device's network, and not with each fetch. */
 const SAVE_INTERVAL_MS = 60_000;
@@ -21,25 +19,27 @@ export interface Stats {
   /** Requests for pieces, checkpoints and heads, hedges included. */
   requestCount: Record<Transport, number>;
   receivedBytes: number;
+  /** Sessions with gateways, and those with holders that a gateway has named for one piece. */
   openedSessionCount: number;
+  holderSessionCount: number;
   failedHandshakeCount: number;
 }
 
-/** What a running query shares with the others. */
-interface RunningQuery {
-  readonly clock: FetchClock;
-  readonly verificationCount: number;
-  readonly attempts: ReadonlyMap<Peer, Attempt>;
-  resume: () => void;
-}
-
-/** The entry nodes and sessions of one client. It has no timers: fetches drive its maintenance. */
+/** The connections of one client, and their scheduler. It has no timers: fetches drive its maintenance. */
 export class Pool {
-  readonly stats: Stats = { rejectedCount: 0, requestCount: { http: 0, webtransport: 0 }, receivedBytes: 0, openedSessionCount: 0, failedHandshakeCount: 0 };
-  readonly queries = new Set<RunningQuery>();
-  readonly downlink = new Downlink();
-  readonly budget = new Budget();
+  readonly stats: Stats = {
+    rejectedCount: 0,
+    requestCount: { http: 0, webtransport: 0 },
+    receivedBytes: 0,
+    openedSessionCount: 0,
+    holderSessionCount: 0,
+    failedHandshakeCount: 0,
+  };
+  readonly dialer: Dialer;
+  readonly scheduler: Scheduler;
   readonly sessions = new Set<Peer<Session>>();
+  /** Each running query has one. */
+  readonly wakeFunctions = new Set<() => void>();
   openingSessionCount = 0;
   /** Called at each step of a query, and after each probe. */
   maintainSessions: (() => void) | undefined;
@@ -49,17 +49,20 @@ export class Pool {
     await (await connection.sendRequest({ path: '/v1/ping', sizeLimit: MAX_CONTROL_SIZE, signal })).body.peekBytes();
   };
 
-  readonly #entries: Peer[];
-  readonly #banEndTimes = new Map<string, number>();
+  readonly #peers: PeerTable;
   #nextSaveTime = 0;
 
   constructor(entryUrls: string[], readonly transport: Transport | 'auto', readonly state: SavedState) {
-    this.#entries = entryUrls.map((url) => ({ url, rank: Math.random() })).sort((a, b) => a.rank - b.rank).map(({ url }) => new Peer(createHttpConnection(url)));
+    const shuffled = entryUrls.map((url) => ({ url, rank: Math.random() })).sort((a, b) => a.rank - b.rank);
+    const entries = shuffled.map(({ url }) => new Peer(createHttpConnection(url)));
+    this.#peers = new PeerTable(entries, this.sessions, transport !== 'webtransport');
+    this.scheduler = new Scheduler(this.#peers);
+    this.dialer = new Dialer(this.stats);
   }
 
   async restoreState(): Promise<void> {
     const roundTrips = new Map<string, unknown>(Object.entries((await this.state.readSlot(ROUND_TRIP_SLOT)) ?? {}));
-    for (const entry of this.#entries) {
+    for (const entry of this.#peers.entries) {
       const savedMs = roundTrips.get(entry.connection.url);
       if (typeof savedMs === 'number' && savedMs >= 0 && savedMs <= SILENCE_TIMEOUT_MS) entry.roundTripMs = savedMs;
     }
@@ -67,26 +70,17 @@ export class Pool {
 
   /** Returns the peers that may serve content, best first. */
   rankPeers(): Peer[] {
-    return this.rankAll().filter(({ connection }) => this.transport === 'auto' || connection.transport === this.transport);
+    return this.#peers.rankPeers(performance.now());
   }
 
-  /** Returns the peers that are not banned, best first. Sessions precede entry nodes, which all browsers share. */
+  /** Returns the peers that are not banned, best first. */
   rankAll(): Peer[] {
-    const now = performance.now();
-    const criteria: ((peer: Peer) => number)[] = [
-      (peer) => Number(peer.isSilent(now)),
-      (peer) => Math.max(peer.demotionEndTime, now),
-      (peer) => Number(peer.connection.transport === 'http'),
-      (peer) => (peer.roundTripMs ?? SILENCE_TIMEOUT_MS) * (1 + peer.activeCount),
-    ];
-    return [...this.sessions, ...this.#entries]
-      .filter(({ connection }) => !this.isBanned(connection.url))
-      .sort((a, b) => criteria.reduce((order, getValue) => order || getValue(a) - getValue(b), 0));
+    return this.#peers.rankAll(performance.now());
   }
 
   /** Returns up to `count` entry nodes, in an order that no peer can influence. */
   sampleEntries(count: number): Peer[] {
-    return this.#entries.slice(0, count);
+    return this.#peers.entries.slice(0, count);
   }
 
   /** Returns the number of sessions that are asked before any entry node. */
@@ -96,38 +90,29 @@ export class Pool {
     return entryIndex < 0 ? peers.length : entryIndex;
   }
 
-  /** Reports whether every known peer is banned or in `rejected`, so that waiting cannot help. */
-  isExhausted(rejected: ReadonlySet<Peer>): boolean {
-    return this.openingSessionCount === 0 && this.rankAll().every((peer) => rejected.has(peer));
-  }
-
   isBanned(url: string): boolean {
-    return (this.#banEndTimes.get(url) ?? 0) > performance.now();
-  }
-
-  banPeer(peer: Peer): void {
-    for (const url of this.#banEndTimes.keys()) if (!this.isBanned(url)) this.#banEndTimes.delete(url);
-    this.#banEndTimes.set(peer.connection.url, performance.now() + BAN_MS);
-    this.#dropSession(peer);
+    return this.#peers.isBanned(url, performance.now());
   }
 
   /** Bans the entry node or session at `url`. A session that has ended needs no ban. */
   banUrl(url: string): void {
-    for (const peer of this.rankAll()) if (peer.connection.url === url) this.banPeer(peer);
+    for (const peer of this.rankAll()) if (peer.connection.url === url) this.#applyEvent({ type: 'forgeryProven', peer });
   }
 
-  /** Measures the round trip to `peer`, unless it is known to be live at `startTime`. That tells a dead peer from one that is fetching. */
+  /** Measures the round trip to `peer`, unless it is known to be live at `startTime`. */
   probePeer(peer: Peer, startTime: number): void {
-    if (peer.probeDeadline === undefined && !peer.isLive(startTime)) void this.#runProbe(peer, performance.now());
+    this.#applyEvent({ type: 'probeRequested', peer, startTime });
   }
 
-  /** Returns the queries that can wait behind one of `startTime`. */
-  listFollowers(startTime: number): RunningQuery[] {
-    return [...this.queries].filter((query) => this.downlink.canWaitBehind(query.clock.startTime, startTime));
+  /** Performs an action that belongs to no request. */
+  performAction(action: Action): void {
+    if (action.type === 'sendProbe') void this.#runProbe(action.peer);
+    else if (action.type === 'dropPeer') this.#dropSession(action.peer);
+    else if (action.type === 'countRejection') this.stats.rejectedCount++;
   }
 
-  resumeQueries(): void {
-    for (const query of this.queries) query.resume();
+  wakeQueries(): void {
+    for (const wakeQuery of this.wakeFunctions) wakeQuery();
   }
 
   close(): void {
@@ -135,30 +120,33 @@ export class Pool {
     for (const { connection } of this.sessions) connection.close();
   }
 
-  async #runProbe(peer: Peer, startTime: number): Promise<void> {
-    const [roundTripCount, isFirstSample] = [peer.countRoundTrips(startTime), peer.roundTripMs === undefined];
-    peer.probeDeadline = startTime + peer.getTimeoutMs(startTime);
+  #applyEvent(event: Event): void {
+    for (const action of this.scheduler.step(performance.now(), event)) this.performAction(action);
+  }
+
+  async #runProbe(peer: Peer): Promise<void> {
+    const isSaveDue = peer.roundTripMs === undefined || performance.now() >= this.#nextSaveTime;
     try {
-      await runWithRenewableTimeout(SILENCE_TIMEOUT_MS, [this.lifetime.signal], (signal) => this.sendProbe(peer.connection, signal));
-      peer.lastReceiveTime = performance.now();
-      peer.recordRoundTrip((peer.lastReceiveTime - startTime) / roundTripCount);
-      if (peer.connection.transport === 'http' && (isFirstSample || startTime >= this.#nextSaveTime)) this.#saveRoundTrips();
+      const sendProbe = (signal: AbortSignal): Promise<void> => this.sendProbe(peer.connection, signal);
+      await runWithRenewableTimeout(SILENCE_TIMEOUT_MS, [this.lifetime.signal], sendProbe);
+      this.#applyEvent({ type: 'probeAnswered', peer });
+      if (peer.connection.transport === 'http' && isSaveDue) this.#saveRoundTrips();
     } catch (error) {
-      peer.recordFailure(error);
-      if (!this.lifetime.signal.aborted && peer.busyEndTime < startTime && !peer.isLive(startTime)) this.#dropSession(peer);
+      this.#applyEvent({ type: 'probeFailed', peer, busyMs: error instanceof BusyError ? error.delayMs : undefined });
     }
-    peer.probeDeadline = undefined;
     this.maintainSessions?.();
-    this.resumeQueries();
+    this.wakeQueries();
   }
 
   /** Does nothing if `peer` is an entry node. */
   #dropSession(peer: Peer): void {
+    if (this.lifetime.signal.aborted) return;
     for (const session of this.sessions) if (session === peer && this.sessions.delete(session)) session.connection.close();
   }
 
   #saveRoundTrips(): void {
     this.#nextSaveTime = performance.now() + SAVE_INTERVAL_MS;
-    this.state.writeSlot(ROUND_TRIP_SLOT, Object.fromEntries(this.#entries.map(({ connection, roundTripMs }) => [connection.url, roundTripMs])));
+    const roundTrips = this.#peers.entries.map(({ connection, roundTripMs }) => [connection.url, roundTripMs]);
+    this.state.writeSlot(ROUND_TRIP_SLOT, Object.fromEntries(roundTrips));
   }
 }

@@ -16,13 +16,15 @@ const CHECKPOINT_INTERVAL_MS = 16_000;
 /** Ends a long poll before the node does, after 25 s, so that it stays with the first few peers. */
 const HEAD_TIMEOUT_MS = 24_000;
 
-/** How long before a fetch a peer may have been asked for its checkpoint, to count as a witness. Gossip takes about as long. */
-const MAX_WITNESS_AGE_MS = 1000;
+/** How long before a piece arrives a peer may have been asked, to count as a witness. Gossip takes about as long. */
+export const MAX_WITNESS_AGE_MS = 1000;
 /** The bounds of the wait for checkpoint witnesses. */
 const MIN_WITNESS_TIMEOUT_MS = 1200;
 const MAX_WITNESS_TIMEOUT_MS = 3000;
 /** Covers the round trips of TCP, TLS, a probe and a request, and a spare one. */
 const WITNESS_ROUND_TRIP_COUNT = 5;
+
+const STRIPED_KINDS = ['body', 'receipts', 'block'] as const;
 
 type Observer = Query<unknown>['onTrace'];
 
@@ -57,15 +59,16 @@ export class QueryBuilder {
       {
         ...this.#buildQuery(anchor, key, decide, onTrace, evidence),
         description: `${key.kind} ${key.block}`, path: formatKeyPath(key), initialWidth: 1, isIntermediate: (piece) => piece === null,
+        stripedKind: STRIPED_KINDS.find((kind) => kind === key.kind),
       },
       { ...this.buildCheckpointQuery(anchor, (observations) => (isUnwitnessedAbsence(key, observations) ? undefined : true), onTrace, evidence), isIntermediate: () => true },
     ];
   }
 
-  /** Reports whether enough peers have shown their checkpoints for a fetch of `startTime`. A majority suffices where the entry nodes are few. */
-  hasRecentWitnesses(startTime: number, entryCount: number): boolean {
+  /** Reports whether enough peers have shown their checkpoints for a piece of `arrivalTime`. A majority suffices where the entry nodes are few. */
+  hasRecentWitnesses(arrivalTime: number, entryCount: number): boolean {
     const witnesses = [...this.#recentWitnesses, ...[...this.leases?.probedCheckpoints ?? []].map(([url, { time }]) => ({ url, time }))];
-    const urls = new Set(witnesses.filter(({ time }) => time >= startTime - MAX_WITNESS_AGE_MS).map(({ url }) => url));
+    const urls = new Set(witnesses.filter(({ time }) => time >= arrivalTime - MAX_WITNESS_AGE_MS).map(({ url }) => url));
     return urls.size >= this.minWitnessCount || 2 * urls.size > entryCount;
   }
 
@@ -91,6 +94,13 @@ export class QueryBuilder {
     };
   }
 
+  /** The end of a long download must not displace the witnesses that were asked during it. */
+  #recordWitness(url: string, time: number): void {
+    const witnesses = [...this.#recentWitnesses, { url, time }].sort((a, b) => b.time - a.time);
+    const distinct = witnesses.filter((witness) => witness === witnesses.find((other) => other.url === witness.url));
+    this.#recentWitnesses = distinct.slice(0, this.minWitnessCount);
+  }
+
   /** Without a subject, the query is for the checkpoint alone. */
   #buildQuery<T>(
     anchor: Anchor, subject: Key | 'head' | undefined, decide: (observations: Observations) => T | undefined, onTrace: Observer,
@@ -107,7 +117,7 @@ export class QueryBuilder {
       timeoutMs,
       leases,
       witnessCount: minWitnessCount,
-      ...(download && { findFirstMissing: (url) => download.findFirstMissing(url) }),
+      ...(download && { hasPayload: true, findFirstMissing: (url) => download.findFirstMissing(url) }),
       acceptResponse: async (url, { status, body, mayBeCached, date }, firstIndex, observer) => {
         const reading = status === STATUS_OK ? download?.readReply(url, body, firstIndex, observer) : undefined;
         const streamed = reading && (await disputes.observeReply(url, mayBeCached, reading));
@@ -120,7 +130,7 @@ export class QueryBuilder {
         if (!piece?.finalized) checkpoints.observeClock(url, date); // A cache keeps a final piece, with its date, for a day.
         if (mayBeCached && !(piece?.finalized && subject !== 'head') && !checkpoints.getView()?.isFresh(checkpoint)) throw new StaleResponseError('the checkpoint is not fresh');
         evidence.witnesses.set(url, { status, checkpoint });
-        if (!piece?.finalized) this.#recentWitnesses = [...this.#recentWitnesses.filter((known) => known.url !== url), { url, time: evidence.startTime }].slice(-minWitnessCount);
+        if (!piece?.finalized) this.#recordWitness(url, evidence.startTime);
         if (isAbsent && !(evidence.absence && isNewer(evidence.absence, checkpoint))) evidence.absence = checkpoint;
       },
       decideResult: (progress) => {

@@ -3,8 +3,8 @@ import pLimit from 'p-limit';
 
 import { concatBytes } from '../bytes.js';
 import { Body } from './body.js';
-import { BUSY_STATUSES, BusyError, type Connection, type GatewayRequest, type GatewayResponse } from './connection.js';
-import type { Referral } from './directory.js';
+import { BUSY_STATUSES, BusyError, type Connection, type GatewayRequest, type GatewayResponse, STATUS_REFERRAL } from './connection.js';
+import type { SessionAddress } from './directory.js';
 import { waitForDelay } from './timeout.js';
 
 const SESSION_PATH = '/v1/session';
@@ -33,17 +33,20 @@ export class Session implements Connection {
   #isRetired = false;
   #isClosed = false;
 
-  private constructor(readonly url: string, certificateHashes: Uint8Array[]) {
-    this.#session = new WebTransport(url + SESSION_PATH, {
+  private constructor(readonly url: string, certificateHashes: Uint8Array[], firstPath?: string) {
+    this.#session = new WebTransport(url + SESSION_PATH + (firstPath ? `?request=${firstPath}` : ''), {
       serverCertificateHashes: certificateHashes.map((hash) => ({ algorithm: 'sha-256', value: Uint8Array.from(hash) })),
     });
     this.closed = Promise.allSettled([this.#session.closed]).then(() => (this.#isClosed = true));
   }
 
-  /** Returns undefined if the handshake fails or a policy forbids it. It cannot be canceled, which Chrome would penalize like a failure. */
-  static async open({ url, certificateHashes }: Referral): Promise<Session | undefined> {
+  /**
+   * Returns undefined if the handshake fails or a policy forbids it. It cannot be canceled, which Chrome would
+   * penalize like a failure. The handshake carries a request for `firstPath`, whose answer `acceptResponse` reads.
+   */
+  static async open({ url, certificateHashes }: SessionAddress, firstPath?: string): Promise<Session | undefined> {
     try {
-      const session = new Session(url, certificateHashes);
+      const session = new Session(url, certificateHashes, firstPath);
       await session.#session.ready;
       return session;
     } catch {
@@ -55,7 +58,9 @@ export class Session implements Connection {
     return this.#requestCount >= MAX_REQUEST_COUNT || this.#receivedBytes >= MAX_RECEIVED_BYTES || performance.now() - this.#startTime >= MAX_AGE_MS;
   }
 
-  async sendRequest({ path, sizeLimit, signal, onProgress }: GatewayRequest): Promise<GatewayResponse> {
+  async sendRequest(request: GatewayRequest): Promise<GatewayResponse> {
+    const { signal } = request;
+    const path = request.acceptsReferral ? `${request.path}/nonce/refer` : request.path;
     signal.throwIfAborted();
     this.#requestCount++;
     this.#activeCount++;
@@ -68,16 +73,15 @@ export class Session implements Connection {
     const writer = stream.writable.getWriter();
     // The node stops reading after the frame, which rejects these promises. A real failure also fails the read.
     void Promise.allSettled([writer.write(frame), writer.close()]);
-    const body = new Body(stream.readable as ReadableStream<Uint8Array>, sizeLimit, signal, (byteCount) => {
-      this.#receivedBytes += byteCount;
-      onProgress?.(byteCount);
-    });
-    body.expectedSize = STATUS_SIZE + LENGTH_SIZE;
-    const header = createView(await body.peekBytes(body.expectedSize));
-    body.consumeBytes(body.expectedSize);
-    body.expectedSize += header.getUint32(STATUS_SIZE);
-    if (BUSY_STATUSES.includes(header.getUint16(0))) throw new BusyError(header.getUint16(0));
-    return { status: header.getUint16(0), mayBeCached: false, body };
+    return this.#readResponse(stream.readable as ReadableStream<Uint8Array>, request);
+  }
+
+  /** Reads the answer to the `firstPath` of `open`. */
+  async acceptResponse(request: GatewayRequest): Promise<GatewayResponse> {
+    const streams = this.#session.incomingUnidirectionalStreams as ReadableStream<ReadableStream<Uint8Array>>;
+    const { value: stream } = await streams.getReader().read();
+    if (!stream) throw new Error('the session has ended');
+    return this.#readResponse(stream, request);
   }
 
   /** Closes the session after the requests in progress. */
@@ -88,6 +92,22 @@ export class Session implements Connection {
 
   close(): void {
     this.#session.close();
+  }
+
+  async #readResponse(stream: ReadableStream<Uint8Array>, request: GatewayRequest): Promise<GatewayResponse> {
+    const body = new Body(stream, request.sizeLimit, request.signal);
+    body.expectedSize = STATUS_SIZE + LENGTH_SIZE;
+    const header = createView(await body.peekBytes(body.expectedSize));
+    const status = header.getUint16(0);
+    body.consumeBytes(body.expectedSize);
+    body.expectedSize += header.getUint32(STATUS_SIZE);
+    if (BUSY_STATUSES.includes(status)) throw new BusyError(status);
+    body.onProgress = (byteCount) => {
+      this.#receivedBytes += byteCount;
+      if (status !== STATUS_REFERRAL) request.onProgress?.(byteCount);
+    };
+    body.onProgress(body.receivedSize);
+    return { status, mayBeCached: false, body };
   }
 
   async #openStream(signal: AbortSignal): Promise<WebTransportBidirectionalStream> {

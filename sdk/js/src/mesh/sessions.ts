@@ -1,20 +1,23 @@
+import { HANDSHAKE_PENALTY_MS } from './dialer.js';
 import { decodeReferrals, encodeReferral, fetchReferrals, type Referral } from './directory.js';
 import { rankReferrals } from './nearness.js';
 import { Peer } from './peer.js';
+import { FAR_MARGIN_MS } from './peer-table.js';
 import type { Pool } from './pool.js';
-import { Session } from './session.js';
+import type { Session } from './session.js';
 import { runWithTimeout } from './timeout.js';
 
 /** Enough sessions to compare checkpoints without HTTP. */
 const SESSION_COUNT = 3;
 /** A session is replaced after this many consecutive failures. */
 const MAX_FAILURE_COUNT = 3;
+/** A client reads this many lists to replace far sessions. They nearly always have a near node, if there is any. */
+const MAX_UPGRADE_COUNT = 4;
 /** Covers the node's pings, and a download that is queued ahead of the answer. */
 const DISCOVERY_TIMEOUT_MS = 4000;
 /** A node caches its list of peers for this long. */
 const DISCOVERY_INTERVAL_MS = 5000;
-/** Chrome delays new handshakes for 5 minutes after each failed one, so only a few may fail in that time. */
-const HANDSHAKE_PENALTY_MS = 5 * 60_000;
+/** Each failed handshake delays new ones for `HANDSHAKE_PENALTY_MS`, so only a few may fail in that time. */
 const MAX_FAILED_HANDSHAKE_COUNT = 4;
 /** A client that no peer serves continues one handshake at a time, after a backoff that doubles between these bounds. */
 const MIN_BACKOFF_MS = 500;
@@ -33,10 +36,9 @@ const isUnresponsive = (peer: Peer, now: number): boolean => (peer.isSilent(now)
 export class SessionSet {
   #isDiscoveryAllowed: boolean;
   #hasEndedFetch = false;
+  #upgradeCount = 0;
   /** The URLs of sessions that are opening, open or retired but not closed yet. */
   readonly #urls = new Set<string>();
-  /** The handshakes that have ended within the penalty time, oldest first. */
-  #handshakes: { url: string; time: number; isFailed: boolean }[] = [];
   /** By URL: when the session of a suspect node ended. */
   readonly #suspectTimes = new Map<string, number>();
   /** The nodes that have accepted a session, newest first and failed ones last, and those of them that only an earlier client has dialed. */
@@ -65,13 +67,13 @@ export class SessionSet {
     if (this.pool.lifetime.signal.aborted) return;
     const now = performance.now();
     const retired = [...this.pool.sessions].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT || peer.isSuspect);
-    this.#handshakes = this.#handshakes.filter(({ time }) => now - time < HANDSHAKE_PENALTY_MS);
     for (const [url, time] of this.#suspectTimes) if (now - time >= SUSPECT_PENALTY_MS) this.#suspectTimes.delete(url);
     const ignoresPenalties = this.#ignoresPenalties(now);
-    const allowedCount = Math.max(MAX_FAILED_HANDSHAKE_COUNT - this.#listFailures().length, Number(ignoresPenalties));
+    const allowedCount = Math.max(MAX_FAILED_HANDSHAKE_COUNT - this.pool.dialer.listFailures().length, Number(ignoresPenalties));
     const maxOpeningCount = Math.min(SESSION_COUNT - (this.pool.sessions.size - retired.length), allowedCount);
     // A retired session serves until its replacement is open.
-    for (const peer of retired.slice(0, Math.max(0, this.pool.sessions.size - SESSION_COUNT))) {
+    const farSessions = this.#listFarSessions().filter((peer) => !retired.includes(peer));
+    for (const peer of [...retired, ...farSessions].slice(0, Math.max(0, this.pool.sessions.size - SESSION_COUNT))) {
       this.pool.sessions.delete(peer);
       peer.connection.closeWhenIdle();
     }
@@ -81,19 +83,41 @@ export class SessionSet {
       this.pool.openingSessionCount++;
       void opening.finally(() => this.pool.openingSessionCount--);
     }
+    const isComplete = retired.length === 0 && this.pool.sessions.size === SESSION_COUNT;
+    if (isComplete && allowedCount > 0 && this.#listFarSessions().length > 0) this.#startUpgrade(now);
     // Without requests over HTTP, nothing else shows which entry nodes are live.
     if (this.pool.transport === 'webtransport' && this.pool.openingSessionCount < maxOpeningCount) {
       for (const peer of this.pool.rankAll()) if (now >= Math.max(ignoresPenalties ? 0 : peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
     }
   }
 
-  #listFailures(): { url: string; time: number }[] {
-    return this.#handshakes.filter(({ isFailed }) => isFailed);
+  /** Returns the sessions that are far compared with the nearest peer, farthest first. */
+  #listFarSessions(): Peer<Session>[] {
+    const shortestMs = Math.min(...this.pool.rankAll().map(({ roundTripMs = Infinity }) => roundTripMs));
+    return [...this.pool.sessions]
+      .filter(({ roundTripMs = 0 }) => roundTripMs > shortestMs + FAR_MARGIN_MS)
+      .sort((a, b) => (b.roundTripMs ?? 0) - (a.roundTripMs ?? 0));
+  }
+
+  /** Asks one referrer for a near node, whose session then displaces the farthest. */
+  #startUpgrade(now: number): void {
+    if (this.pool.openingSessionCount > 0 || this.#upgradeCount >= MAX_UPGRADE_COUNT) return;
+    const referrer = this.#listReferrers(now).find(({ nextDiscoveryTime }) => now >= nextDiscoveryTime);
+    if (!referrer) return;
+    this.#upgradeCount++;
+    this.pool.openingSessionCount++;
+    void this.#askReferrer(referrer, now, true).finally(() => this.pool.openingSessionCount--);
+  }
+
+  /** Each session comes from another referrer, so one node cannot choose all of them. Its connection must be open. */
+  #listReferrers(now: number): Peer[] {
+    if (!this.#isDiscoveryAllowed) return [];
+    return this.pool.rankAll().filter((peer) => peer.countRoundTrips(now) === 1 && !peer.isSilent(now));
   }
 
   /** Reports whether no peer serves content, and the backoff after the last failed handshake has passed. */
   #ignoresPenalties(now: number): boolean {
-    const failures = this.#listFailures();
+    const failures = this.pool.dialer.listFailures();
     const backoffMs = Math.min(MIN_BACKOFF_MS * 2 ** Math.max(failures.length - MAX_FAILED_HANDSHAKE_COUNT, 0), MAX_BACKOFF_MS);
     return now >= (failures.at(-1)?.time ?? Infinity) + backoffMs && this.pool.rankPeers().every((peer) => peer.isSuspect || isUnresponsive(peer, now));
   }
@@ -106,22 +130,27 @@ export class SessionSet {
   /** The result resolves to whether a node was dialed. */
   #startOpening(now: number): Promise<boolean> | undefined {
     const [peers, [restored]] = [this.pool.rankAll(), this.#restored];
-    if (restored && this.#listFailures().length === 0 && Math.abs(Date.now() - restored.time) <= MAX_REFERRAL_AGE_MS) {
+    if (restored && this.pool.dialer.listFailures().length === 0 && Math.abs(Date.now() - restored.time) <= MAX_REFERRAL_AGE_MS) {
       this.#restored.shift();
       return this.#isAvailable(restored) ? this.#dialReferral(restored).then(() => true) : this.#startOpening(now);
     }
     if (peers.every((peer) => isUnresponsive(peer, now))) {
-      const recentUrls = this.#handshakes.filter(({ time }) => now - time < DISCOVERY_INTERVAL_MS).map(({ url }) => url);
+      const handshakes = this.pool.dialer.listHandshakes();
+      const recentUrls = handshakes.filter(({ time }) => now - time < DISCOVERY_INTERVAL_MS).map(({ url }) => url);
       const saved = this.#saved.find((referral) => this.#isAvailable(referral) && !recentUrls.includes(referral.url));
       if (saved) return this.#dialReferral(saved).then(() => true);
     }
-    // Each session comes from a different referrer, so one node cannot choose all of them. Its connection must be open.
-    const reachable = peers.filter((peer) => this.#isDiscoveryAllowed && peer.countRoundTrips(now) === 1 && !peer.isSilent(now));
+    const reachable = this.#listReferrers(now);
     const penalized = this.#ignoresPenalties(now) ? reachable.filter(({ nextDiscoveryTime }) => nextDiscoveryTime > performance.now() + DISCOVERY_INTERVAL_MS) : [];
     const referrer = reachable.find(({ nextDiscoveryTime }) => now >= nextDiscoveryTime) ?? penalized.sort((a, b) => a.nextDiscoveryTime - b.nextDiscoveryTime)[0];
-    if (referrer) referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
-    return referrer && this.#askReferrer(referrer, now).catch(() => {
-      referrer.recordFailure();
+    return referrer && this.#askReferrer(referrer, now, false);
+  }
+
+  /** Returns whether a node was dialed. */
+  async #askReferrer(referrer: Peer, now: number, isUpgrade: boolean): Promise<boolean> {
+    referrer.nextDiscoveryTime = now + DISCOVERY_INTERVAL_MS;
+    return this.#dialListedNode(referrer, now, isUpgrade).catch(() => {
+      referrer.recordFailure(performance.now());
       return false;
     });
   }
@@ -131,14 +160,15 @@ export class SessionSet {
   }
 
   /** If the list has no near node that has not failed, it first tries the referrers that have not been asked since `startTime`. */
-  async #askReferrer(referrer: Peer, startTime: number): Promise<boolean> {
+  async #dialListedNode(referrer: Peer, startTime: number, isUpgrade: boolean): Promise<boolean> {
     const listed = await runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(referrer.connection, signal));
     const measuredMs = this.pool.rankAll().flatMap(({ roundTripMs }) => roundTripMs ?? []);
     const available = rankReferrals(listed, referrer.roundTripMs ?? 0, measuredMs).filter(({ referral }) => this.#isAvailable(referral));
-    const failedUrls = this.#listFailures().map(({ url }) => url);
+    const failedUrls = this.pool.dialer.listFailures().map(({ url }) => url);
     const nearest = available.find(({ referral }) => !failedUrls.includes(referral.url)) ?? available[0];
     // A client that no peer serves takes a node at any distance.
     const isAcceptable = nearest && !failedUrls.includes(nearest.referral.url) && (nearest.isNear || this.#ignoresPenalties(startTime));
+    if (!isAcceptable && isUpgrade) return false;
     if (!isAcceptable && await this.#startOpening(startTime)) return true;
     if (!nearest || !this.#isAvailable(nearest.referral) || this.pool.lifetime.signal.aborted) return false;
     // One node's bad referrals must not use up the handshakes that may fail.
@@ -149,13 +179,11 @@ export class SessionSet {
   /** Returns whether the handshake succeeded. */
   async #dialReferral(referral: Referral): Promise<boolean> {
     this.#urls.add(referral.url);
-    const session = await Session.open(referral);
-    this.#handshakes.push({ url: referral.url, time: performance.now(), isFailed: !session });
+    const session = await this.pool.dialer.openSession(referral);
     if (session) this.#replaceSaved(referral.url, [referral]);
     if (!session) {
       this.#demoteSaved(referral.url);
       this.#urls.delete(referral.url);
-      this.pool.stats.failedHandshakeCount++;
     } else if (this.pool.lifetime.signal.aborted) {
       session.close();
     } else {
@@ -173,12 +201,11 @@ export class SessionSet {
       if (this.pool.isBanned(url)) this.#replaceSaved(url, []);
       else if (peer.failureCount > 0 && !this.pool.lifetime.signal.aborted) this.#demoteSaved(url);
     });
-    this.pool.stats.openedSessionCount++;
     this.pool.sessions.add(peer);
     // A session refers only after the other entry nodes have had their turn.
     peer.nextDiscoveryTime = performance.now() + DISCOVERY_INTERVAL_MS;
     this.pool.probePeer(peer, performance.now());
-    this.pool.resumeQueries();
+    this.pool.wakeQueries();
   }
 
   /** A failure may be the client's own, so the node stays until others replace it. Its time of 0 keeps a later client from dialing it at once. */

@@ -75,7 +75,7 @@ export class Manifest {
 
   private *addSegment(decoder: ZSTDDecoder, segment: Segment, compressed: Uint8Array, verified: SegmentSet): Task {
     assertValid(compressed.length === segment.size, `size is ${compressed.length} bytes, expected ${segment.size}`);
-    const data = decompressSegment(decoder, compressed, segment.decodedSize);
+    const data = decompressSegment(decoder, this.type, compressed, segment.decodedSize);
     yield;
     if (this.type.kind === 'bucket') {
       const checkRoot = this.type.anchor?.checkRunRoot;
@@ -123,11 +123,13 @@ function unwrapSegment(compressed: Uint8Array): Uint8Array {
   return compressed.subarray(WRAPPER_HEADER_SIZE, end);
 }
 
-function decompressSegment(decoder: ZSTDDecoder, compressed: Uint8Array, decodedSize: number): Uint8Array {
+function decompressSegment(decoder: ZSTDDecoder, { kind }: PieceType, compressed: Uint8Array, decodedSize: number): Uint8Array {
   // The second argument is the output capacity. The decoder returns no bytes on any error.
   const data = decoder.decode(unwrapSegment(compressed), decodedSize);
-  // Gateways of earlier releases pass on a holder's frames, and their decoder accepts some that this one refuses.
-  if (data.length !== decodedSize) throw new InconclusiveError(`decompress segment: expected Zstandard data of ${decodedSize} bytes`);
+  const message = `decompress segment: expected Zstandard data of ${decodedSize} bytes`;
+  // A gateway passes on a holder's frame of an item or a bucket, and its decoder accepts some that this one refuses.
+  if (data.length !== decodedSize && isDerived(kind)) throw new InconclusiveError(message);
+  assertValid(data.length === decodedSize, message);
   return data;
 }
 

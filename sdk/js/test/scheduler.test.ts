@@ -1,0 +1,115 @@
+// Scripts of the state machine, in virtual time.
+import assert from 'node:assert/strict';
+import { test } from 'node:test';
+
+import type { Attempt } from '../src/mesh/attempt.js';
+import type { Transport } from '../src/mesh/connection.js';
+import type { Action, Event, Failure } from '../src/mesh/events.js';
+import { FetchClock } from '../src/mesh/fetch-clock.js';
+import { Peer } from '../src/mesh/peer.js';
+import { PeerTable } from '../src/mesh/peer-table.js';
+import { QueryState } from '../src/mesh/query-state.js';
+import { Scheduler } from '../src/mesh/scheduler.js';
+
+/** Runs one query for a payload, and logs the actions. Peers whose name starts with `entry` use HTTP. */
+class Script {
+  readonly log: string[] = [];
+  readonly #peers = new Map<string, Peer>();
+  readonly #scheduler: Scheduler;
+  readonly #query: QueryState;
+  #now = 0;
+
+  constructor(roundTripsMs: Record<string, number>) {
+    for (const [url, roundTripMs] of Object.entries(roundTripsMs)) {
+      const transport: Transport = url.startsWith('entry') ? 'http' : 'webtransport';
+      const peer = new Peer({ url, transport, sendRequest: () => assert.fail('the scheduler has done I/O') });
+      this.#peers.set(url, Object.assign(peer, { roundTripMs, lastReceiveTime: -10_000 }));
+    }
+    const listPeers = (transport: Transport): Peer[] =>
+      [...this.#peers.values()].filter(({ connection }) => connection.transport === transport);
+    this.#scheduler = new Scheduler(new PeerTable(listPeers('http'), new Set(listPeers('webtransport')), true), () => 0);
+    const limits = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, hasPayload: true };
+    this.#query = new QueryState(this.#scheduler, limits, new FetchClock(0), 0);
+    this.#applyEvent({ type: 'started', query: this.#query });
+  }
+
+  /** Fires the timers up to `time`. */
+  advanceTo(time: number): this {
+    for (let wakeTime; (wakeTime = this.#query.findWakeTime(this.#now)) <= time; ) {
+      this.#now = wakeTime;
+      this.#applyEvent();
+    }
+    this.#now = time;
+    return this;
+  }
+
+  answerProbes(...urls: string[]): this {
+    for (const url of urls) this.#applyEvent({ type: 'probeAnswered', peer: this.#peers.get(url) ?? assert.fail() });
+    return this;
+  }
+
+  refer(url: string): this {
+    return this.#applyEvent({ type: 'referred', query: this.#query, attempt: this.#getAttempt(url) });
+  }
+
+  fail(url: string, failure: Failure): this {
+    return this.#applyEvent({ type: 'failed', query: this.#query, attempt: this.#getAttempt(url), failure });
+  }
+
+  #getAttempt(url: string): Attempt {
+    return [...this.#query.attempts.values()].find(({ peer }) => peer.connection.url === url) ?? assert.fail(url);
+  }
+
+  #applyEvent(event?: Event): this {
+    const actions = event ? this.#scheduler.step(this.#now, event) : [];
+    actions.push(...this.#scheduler.step(this.#now, { type: 'woken', query: this.#query }));
+    this.log.push(...actions.map((action) => `${Math.round(this.#now)} ${formatAction(action)}`));
+    return this;
+  }
+}
+
+function formatAction(action: Action): string {
+  switch (action.type) {
+    case 'sendRequest':
+      return `ask ${action.attempt.peer.connection.url}${action.acceptsReferral ? ' or its holders' : ''}`;
+    case 'closeRequest':
+      return `${action.outcome} ${action.attempt.peer.connection.url}`;
+    case 'countRejection':
+      return action.type;
+    default:
+      return `${action.type} ${action.peer.connection.url}`;
+  }
+}
+
+const NEAR_SESSIONS = { a: 40, b: 42, c: 44 };
+const FIRST_ACTIONS = ['0 ask a or its holders', '0 sendProbe a', '0 sendProbe b', '0 sendProbe c'];
+
+test('a live peer replaces a dead one after 1.25 round trips and the margin, and may still refer', () => {
+  const { log } = new Script(NEAR_SESSIONS).advanceTo(44).answerProbes('c').advanceTo(300);
+  assert.deepEqual(log, [...FIRST_ACTIONS, '80 ask c or its holders']);
+});
+
+test('the hedge of silent holders is a relay', () => {
+  const { log } = new Script(NEAR_SESSIONS).advanceTo(44).answerProbes('a', 'b').advanceTo(80).refer('a').advanceTo(600);
+  assert.deepEqual(log, [...FIRST_ACTIONS, '480 ask b']);
+});
+
+test('a forgery bans its sender, unless a holder or a cache may be the source', () => {
+  const failAfterReferral = (isIndirect: boolean): string[] => new Script(NEAR_SESSIONS)
+    .advanceTo(44).answerProbes('a', 'b').refer('a').fail('a', { kind: 'forged', isIndirect })
+    .log.slice(FIRST_ACTIONS.length);
+  assert.deepEqual(failAfterReferral(true), ['44 countRejection', '44 rejected a', '44 ask a']);
+  assert.deepEqual(failAfterReferral(false), ['44 countRejection', '44 dropPeer a', '44 rejected a', '44 ask b']);
+});
+
+test('a near entry node precedes a far session, and neither refers', () => {
+  assert.equal(new Script({ far: 240, entry: 40 }).log[0], '0 ask entry');
+  assert.equal(new Script({ far: 240, entry: 200 }).log[0], '0 ask far');
+});
+
+test('peers that withhold get 3 paid hedges, and then one request for each backoff', () => {
+  const peers = Object.fromEntries(Array.from({ length: 12 }, (_, index) => [`entry-${index}`, 40]));
+  const script = new Script(peers).advanceTo(40).answerProbes(...Object.keys(peers)).advanceTo(9000);
+  const askTimes = script.log.filter((line) => line.includes('ask')).map((line) => parseInt(line));
+  assert.deepEqual(askTimes, [0, 440, 880, 880, 2120, 3720, 5720, 7720]);
+});
