@@ -18,6 +18,8 @@ const (
 	banTime = time.Hour
 	// A connection that delivers nothing for silenceTimeout is broken. That covers a full queue of 1 s and two retransmissions.
 	silenceTimeout = 4 * time.Second
+	// FarMargin is the difference of round trips from which a peer is in another region. It exceeds a link's jitter.
+	FarMargin = 50 * time.Millisecond
 )
 
 // Pool holds the entry nodes and sessions of one client.
@@ -88,13 +90,19 @@ func (p *Pool) RankPeers() (ranked []*Peer) {
 	return ranked
 }
 
-// rankPeers requires p.mutex. Sessions precede entry nodes, which all clients share.
+// rankPeers requires p.mutex. Near sessions precede entry nodes, which all clients share.
 func (p *Pool) rankPeers(now time.Time) []*Peer {
+	entryDelay := silenceTimeout
+	for _, peer := range p.peers {
+		if !peer.isSession && peer.roundTrip > 0 && !peer.isSilent(now) && !peer.demotedUntil.After(now) {
+			entryDelay = min(entryDelay, scaleDuration(peer.roundTrip, peer.countRoundTrips(now)))
+		}
+	}
 	listCriteria := func(peer *Peer) (criteria [4]time.Duration) {
 		if peer.isSilent(now) {
 			criteria[0] = 1
 		}
-		if !peer.isSession {
+		if !peer.isSession || peer.roundTrip > entryDelay+FarMargin {
 			criteria[2] = 1
 		}
 		criteria[1], criteria[3] = max(peer.demotedUntil.Sub(now), 0), cmp.Or(peer.roundTrip, silenceTimeout)*time.Duration(1+peer.activeCount)

@@ -37,13 +37,14 @@ type EmulatedPage struct {
 	rejectedCount atomic.Uint64
 	// finalCount is the size of the latest checkpoint that a peer has shown, or 0.
 	finalCount atomic.Uint64
-	// isAskingEarly is true while a fetch asks for checkpoints beside its piece.
-	isAskingEarly atomic.Bool
 }
 
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
+	for _, entry := range pool.RankPeers() {
+		entry.Connection = entryConnection{entry.Connection}
+	}
 	signers := commitment.NewPolicyTracker(config.Policy(), nil)
 	quorum := newLeaseQuorum(signers, pool)
 	pool.SendProbe = quorum.sendProbe
@@ -81,19 +82,20 @@ func (p *EmulatedPage) fetchKey(ctx context.Context, key content.Key) (*content.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	seen := newEvidence()
-	witnesses := &witnessSet{page: p, key: key, startTime: time.Now(), urls: map[string]bool{}}
+	witnesses := newWitnessSet(p, key)
 	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
 	query := gatewayclient.NewPieceQuery(key, p.anchor)
 	query.OnStep, query.ProgressTimeout = p.sessions.openMissing, client.DefaultTimeout
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 		err = p.acceptResponse(key, url, response, seen)
-		witnesses.addWitnesses(seen.witnesses)
+		witnesses.addWitnesses(seen.witnesses, witnesses.startTime)
 		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
 	}
 	leaseSize := p.quorum.signers.GetPolicy().Lease.Size()
 	p.quorum.askCandidates(ctx, false)
-	witnesses.askEarly(ctx)
-	err := p.pool.RunQuery(ctx, query)
+	witnesses.askEarly(ctx, 0)
+	onEstimate := func(remaining time.Duration) { witnesses.askEarly(ctx, remaining) }
+	err := p.pool.RunQuery(withPayloadQuery(ctx, key.Kind, onEstimate), query)
 	if seen.denial != nil {
 		err = witnesses.runQuery(ctx, witnessCount)
 	}

@@ -1,8 +1,10 @@
 package browser
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"maps"
 	"net/netip"
 	"slices"
 	"sync"
@@ -12,8 +14,8 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/nuvola-mesh/nuvola/internal/fetch/gatewayclient"
+	"github.com/nuvola-mesh/nuvola/internal/node/gateway"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
-	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // These are the constants of sdk/js/src/mesh/sessions.ts, which gives their reasons.
@@ -24,19 +26,22 @@ const (
 	discoveryInterval       = 5 * time.Second
 	handshakePenalty        = 5 * time.Minute
 	maxFailedHandshakeCount = 4
+	maxUpgradeCount         = 4
 )
+
+// retiredSessionTime stands for the SDK's wait until a replaced session is idle.
+const retiredSessionTime = 10 * time.Second
 
 // referredNode is the part of a gateway.Peer that a session needs.
 type referredNode struct {
-	Address           netip.AddrPort `json:"address"`
-	CertificateHashes []ledger.Hash  `json:"certificate_hashes"`
-	RoundTripMs       int64          `json:"round_trip_ms"`
+	gateway.Holder
+	RoundTripMs int64 `json:"round_trip_ms"`
 }
 
 // sessionSet keeps WebTransport sessions in a pool.
 type sessionSet struct {
 	pool        *gatewayclient.Pool
-	transport   *quic.Transport
+	dialer      *dialer
 	lifetime    context.Context
 	cancel      context.CancelFunc
 	tasks       sync.WaitGroup
@@ -46,14 +51,13 @@ type sessionSet struct {
 	// sessions has a nil value during a handshake.
 	sessions                          map[netip.AddrPort]*gatewayclient.Peer
 	nextDiscoveryTimes                map[*gatewayclient.Peer]time.Time
-	handshakeFailureTimes             []time.Time
-	openingCount                      int
+	openingCount, upgradeCount        int
 	isDiscoveryAllowed, hasEndedFetch bool
 }
 
 func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSet {
 	s := &sessionSet{
-		pool: pool, transport: &quic.Transport{Conn: newPacketConn(socket)},
+		pool: pool, dialer: &dialer{transport: &quic.Transport{Conn: newPacketConn(socket)}},
 		sessions: map[netip.AddrPort]*gatewayclient.Peer{}, nextDiscoveryTimes: map[*gatewayclient.Peer]time.Time{},
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
@@ -62,7 +66,7 @@ func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSe
 }
 
 func (s *sessionSet) handleProbe(peer *gatewayclient.Peer, isLive bool) {
-	if opened, isSession := peer.Connection.(session); isSession && !isLive {
+	if opened, isSession := peer.Connection.(gatewaySession); isSession && !isLive {
 		opened.closeConnection()
 	}
 	s.openMissing()
@@ -85,21 +89,55 @@ func (s *sessionSet) openMissing() {
 			missingCount--
 		}
 	}
-	s.handshakeFailureTimes = slices.DeleteFunc(s.handshakeFailureTimes, func(failedAt time.Time) bool { return now.Sub(failedAt) >= handshakePenalty })
-	allowedCount := min(missingCount, maxFailedHandshakeCount-len(s.handshakeFailureTimes))
+	farthest := s.findFarSession()
+	if missingCount < 0 && farthest != nil {
+		s.removeSession(farthest)
+		time.AfterFunc(retiredSessionTime, farthest.Connection.(gatewaySession).closeConnection)
+	}
+	isUpgrade := missingCount == 0 && farthest != nil && s.upgradeCount < maxUpgradeCount
+	if isUpgrade {
+		missingCount = 1
+	}
+	allowedCount := min(missingCount, maxFailedHandshakeCount-s.dialer.countFailures())
 	for s.openingCount < allowedCount {
 		referrer := s.claimReferrer(now)
 		if referrer == nil {
 			break
 		}
 		s.openingCount++
+		if isUpgrade {
+			s.upgradeCount++
+		}
 		s.tasks.Go(func() {
-			s.openSession(referrer, now)
+			s.openSession(referrer, now, isUpgrade)
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
 			s.openingCount--
 		})
 	}
+}
+
+// findFarSession returns the farthest session if another peer is much nearer, or else nil. It requires s.mutex.
+func (s *sessionSet) findFarSession() (farthest *gatewayclient.Peer) {
+	shortest, longest := time.Hour, time.Duration(0)
+	for _, peer := range s.pool.RankPeers() {
+		roundTrip := s.pool.GetStatus(peer).RoundTrip
+		shortest = min(shortest, cmp.Or(roundTrip, shortest))
+		if _, isSession := peer.Connection.(gatewaySession); isSession && roundTrip > longest {
+			longest = roundTrip
+			farthest = peer
+		}
+	}
+	if longest <= shortest+gatewayclient.FarMargin {
+		return nil
+	}
+	return farthest
+}
+
+// removeSession requires s.mutex.
+func (s *sessionSet) removeSession(peer *gatewayclient.Peer) {
+	s.pool.RemoveSession(peer)
+	maps.DeleteFunc(s.sessions, func(_ netip.AddrPort, other *gatewayclient.Peer) bool { return other == peer })
 }
 
 // claimReferrer returns nil if no peer may be asked. It requires s.mutex.
@@ -113,38 +151,38 @@ func (s *sessionSet) claimReferrer(now time.Time) *gatewayclient.Peer {
 	return nil
 }
 
-func (s *sessionSet) openSession(referrer *gatewayclient.Peer, startTime time.Time) {
+// openSession dials a node that referrer lists. If isUpgrade, that must be a near one.
+func (s *sessionSet) openSession(referrer *gatewayclient.Peer, startTime time.Time, isUpgrade bool) {
 	referrals, err := s.fetchReferrals(referrer)
 	if err != nil {
 		s.pool.RecordFailure(referrer)
 		return
 	}
-	referral, alternative := s.reserveReferral(referrer, referrals, startTime)
+	referral, alternative := s.reserveReferral(referrer, referrals, startTime, isUpgrade)
 	if referral == nil {
 		if alternative != nil {
-			s.openSession(alternative, startTime)
+			s.openSession(alternative, startTime, false)
 		}
 		return
 	}
-	opened, err := dialSession(s.lifetime, s.transport, *referral)
+	opened, err := s.dialer.openSession(s.lifetime, referral.Holder, "")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
 		delete(s.sessions, referral.Address)
-		s.handshakeFailureTimes = append(s.handshakeFailureTimes, time.Now())
 		s.nextDiscoveryTimes[referrer] = time.Now().Add(handshakePenalty)
 		return
 	}
 	s.openedCount.Add(1)
-	s.sessions[referral.Address] = s.pool.AddSession("https://"+referral.Address.String(), opened)
-	s.nextDiscoveryTimes[s.sessions[referral.Address]] = time.Now().Add(discoveryInterval)
-	s.pool.ProbePeer(s.lifetime, s.sessions[referral.Address])
+	peer := s.pool.AddSession("https://"+referral.Address.String(), gatewaySession{opened, s})
+	s.sessions[referral.Address] = peer
+	s.nextDiscoveryTimes[peer] = time.Now().Add(discoveryInterval)
+	s.pool.ProbePeer(s.lifetime, peer)
 	s.tasks.Go(func() {
 		opened.waitAndClose(s.lifetime)
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.pool.RemoveSession(s.sessions[referral.Address])
-		delete(s.sessions, referral.Address)
+		s.removeSession(peer)
 	})
 }
 
@@ -159,7 +197,9 @@ func (s *sessionSet) fetchReferrals(referrer *gatewayclient.Peer) (referrals []r
 }
 
 // reserveReferral picks the nearest node without a session. If none is near, it prefers to return another referrer.
-func (s *sessionSet) reserveReferral(referrer *gatewayclient.Peer, referrals []referredNode, startTime time.Time) (*referredNode, *gatewayclient.Peer) {
+func (s *sessionSet) reserveReferral(
+	referrer *gatewayclient.Peer, referrals []referredNode, startTime time.Time, isUpgrade bool,
+) (*referredNode, *gatewayclient.Peer) {
 	measured := []time.Duration{s.pool.GetStatus(referrer).RoundTrip}
 	for _, peer := range s.pool.RankPeers() {
 		if roundTrip := s.pool.GetStatus(peer).RoundTrip; roundTrip > 0 {
@@ -173,6 +213,9 @@ func (s *sessionSet) reserveReferral(referrer *gatewayclient.Peer, referrals []r
 		return exists
 	})
 	if len(ranked) == 0 || !ranked[0].isNear {
+		if isUpgrade {
+			return nil, nil
+		}
 		if alternative := s.claimReferrer(startTime); alternative != nil || len(ranked) == 0 {
 			return nil, alternative
 		}
@@ -187,5 +230,5 @@ func (s *sessionSet) close() error {
 	s.mutex.Unlock()
 	s.tasks.Wait()
 	// The transport ends when its read fails.
-	return s.transport.Conn.Close()
+	return s.dialer.transport.Conn.Close()
 }

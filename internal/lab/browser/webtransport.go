@@ -7,8 +7,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"net"
+	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -32,7 +34,10 @@ type session struct {
 	conn *quic.Conn
 }
 
-func dialSession(ctx context.Context, quicTransport *quic.Transport, referral referredNode) (opened session, err error) {
+// dialSession opens a session. The node answers firstPath, unless that is empty, on a stream of its own.
+func dialSession(
+	ctx context.Context, quicTransport *quic.Transport, referral gateway.Holder, firstPath string,
+) (opened session, err error) {
 	dialer := webtransport.Transport{
 		QUICConfig: quicConfig,
 		// As with a browser's serverCertificateHashes, the hash replaces the chain of trust.
@@ -47,7 +52,11 @@ func dialSession(ctx context.Context, quicTransport *quic.Transport, referral re
 			return opened.conn, err
 		},
 	}
-	_, opened.Session, err = dialer.Dial(ctx, "https://"+referral.Address.String()+gateway.SessionPath, nil) //nolint:bodyclose // The body is the session's stream.
+	url := "https://" + referral.Address.String() + gateway.SessionPath
+	if firstPath != "" {
+		url += "?" + gateway.SessionRequestKey + "=" + firstPath
+	}
+	_, opened.Session, err = dialer.Dial(ctx, url, nil) //nolint:bodyclose // The body is the session's stream.
 	return opened, err
 }
 
@@ -64,21 +73,45 @@ func (s session) closeConnection() {
 	_ = s.conn.CloseWithError(quic.ApplicationErrorCode(http3.ErrCodeNoError), "")
 }
 
-func (s session) SendRequest(ctx context.Context, request gatewayclient.Request) (response gatewayclient.Response, err error) {
+// responseStream is the receiving side of a stream.
+type responseStream interface {
+	io.Reader
+	CancelRead(webtransport.StreamErrorCode)
+}
+
+func (s session) SendRequest(ctx context.Context, request gatewayclient.Request) (gatewayclient.Response, error) {
 	stream, err := s.OpenStreamSync(ctx)
 	if err != nil {
-		return response, err
+		return gatewayclient.Response{}, err
 	}
-	defer stream.CancelRead(0)
-	defer context.AfterFunc(ctx, func() { stream.CancelRead(0) })()
 	// The node stops reading after the frame, which can fail these calls. A real failure also fails the read.
 	_ = errors.Join(wire.WriteFrame(stream, []byte(request.Path)), stream.Close())
+	return readResponse(ctx, stream, request)
+}
+
+// acceptResponse reads the answer to the firstPath of dialSession.
+func (s session) acceptResponse(ctx context.Context, request gatewayclient.Request) (gatewayclient.Response, error) {
+	stream, err := s.AcceptUniStream(ctx)
+	if err != nil {
+		return gatewayclient.Response{}, err
+	}
+	return readResponse(ctx, stream, request)
+}
+
+func readResponse(
+	ctx context.Context, stream responseStream, request gatewayclient.Request,
+) (response gatewayclient.Response, err error) {
+	defer stream.CancelRead(0)
+	defer context.AfterFunc(ctx, func() { stream.CancelRead(0) })()
 	var header struct {
 		Status uint16
 		Length uint32
 	}
 	if err := binary.Read(stream, binary.BigEndian, &header); err != nil {
 		return response, err
+	}
+	if header.Status != http.StatusOK {
+		request.OnProgress = nil // The body is no part of a piece.
 	}
 	body, err := request.ReadBody(stream, int64(header.Length))
 	if err == nil && len(body) != int(header.Length) {

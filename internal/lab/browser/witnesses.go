@@ -2,7 +2,6 @@ package browser
 
 import (
 	"context"
-	"maps"
 	"net/http"
 	"sync"
 	"time"
@@ -13,29 +12,60 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/fetch/lookup"
 )
 
+// These are the constants of query.ts and witnesses.ts in sdk/js/src/mesh, which give their reasons.
+const (
+	maxWitnessAge   = time.Second
+	witnessLeadTime = maxWitnessAge / 2
+)
+
 // witnessSet has the peers that have shown a valid checkpoint during one fetch, as in sdk/js/src/mesh/witnesses.ts.
 type witnessSet struct {
 	page      *EmulatedPage
 	key       content.Key
 	startTime time.Time
-	// ended is nil until a query has started, and is closed when that ends.
-	ended chan struct{}
 
 	mutex sync.Mutex
-	urls  map[string]bool
+	// askTimes has the start of the latest query that each URL has answered.
+	askTimes map[string]time.Time
+	// arrivalTime is when the piece has arrived, or is expected to.
+	arrivalTime time.Time
+	// ended is nil until a query has started at queryTime, and is closed when that ends.
+	ended     chan struct{}
+	queryTime time.Time
 }
 
-// addWitnesses returns the new number of witnesses.
-func (w *witnessSet) addWitnesses(urls map[string]bool) int {
+func newWitnessSet(page *EmulatedPage, key content.Key) *witnessSet {
+	return &witnessSet{page: page, key: key, startTime: time.Now(), askTimes: map[string]time.Time{}}
+}
+
+// addWitnesses returns the new number of recent witnesses.
+func (w *witnessSet) addWitnesses(urls map[string]bool, askTime time.Time) int {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	maps.Copy(w.urls, urls)
-	return w.page.quorum.collectWitnesses(w.urls, w.startTime)
+	for url := range urls {
+		if askTime.After(w.askTimes[url]) {
+			w.askTimes[url] = askTime
+		}
+	}
+	return w.countRecent()
+}
+
+// countRecent requires the mutex.
+func (w *witnessSet) countRecent() int {
+	oldestTime := w.arrivalTime.Add(-maxWitnessAge)
+	recent := map[string]bool{}
+	for url, askTime := range w.askTimes {
+		if !askTime.Before(oldestTime) {
+			recent[url] = true
+		}
+	}
+	return w.page.quorum.collectWitnesses(recent, w.startTime.Add(max(oldestTime.Sub(w.startTime), 0)))
 }
 
 // runQuery asks for checkpoints until there are quorum witnesses.
 func (w *witnessSet) runQuery(ctx context.Context, quorum int) error {
-	if w.addWitnesses(nil) >= quorum {
+	askTime := time.Now()
+	if w.addWitnesses(nil, askTime) >= quorum {
 		return nil
 	}
 	return w.page.pool.RunQuery(ctx, gatewayclient.Query{
@@ -45,44 +75,54 @@ func (w *witnessSet) runQuery(ctx context.Context, quorum int) error {
 			response.Status = http.StatusAccepted // It has no piece.
 			seen := newEvidence()
 			err = w.page.acceptResponse(w.key, url, response, seen)
-			return w.addWitnesses(seen.witnesses) >= quorum, err
+			return w.addWitnesses(seen.witnesses, askTime) >= quorum, err
 		},
 	})
 }
 
-func (w *witnessSet) getPendingQuorum() int {
-	return lookup.ComputeQuorum(len(w.page.quorum.candidates))
-}
-
-// startQuery runs the query for a non-final block in the background, and then calls onEnd.
-func (w *witnessSet) startQuery(ctx context.Context, onEnd func()) {
-	w.ended = make(chan struct{})
+// askWitnesses returns nil if there are enough witnesses for a non-final
+// piece of arrivalTime, or else a channel that is closed when the query for them ends.
+func (w *witnessSet) askWitnesses(ctx context.Context, arrivalTime time.Time) <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.arrivalTime = arrivalTime
+	quorum := lookup.ComputeQuorum(len(w.page.quorum.candidates))
+	if w.countRecent() >= quorum {
+		return nil
+	}
+	if w.ended != nil && arrivalTime.Sub(w.queryTime) <= maxWitnessAge {
+		return w.ended
+	}
+	ended := make(chan struct{})
+	w.ended = ended
+	w.queryTime = time.Now()
 	go func() {
-		defer close(w.ended)
-		defer onEnd()
-		_ = w.runQuery(ctx, w.getPendingQuorum()) // Without witnesses, the holder's word suffices.
+		defer close(ended)
+		_ = w.runQuery(ctx, quorum) // Without witnesses, the holder's word suffices.
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.ended == ended {
+			w.ended = nil
+		}
 	}()
+	return ended
 }
 
-// askEarly starts the query if the latest known checkpoint predicts a non-final block by number.
-func (w *witnessSet) askEarly(ctx context.Context) {
+// askEarly asks if the latest known checkpoint predicts a non-final block by number, which arrives within remaining.
+func (w *witnessSet) askEarly(ctx context.Context, remaining time.Duration) {
 	number, isByNumber := w.key.Reference.Number()
 	finalCount := w.page.finalCount.Load()
-	if isByNumber && finalCount > 0 && number >= finalCount && w.page.isAskingEarly.CompareAndSwap(false, true) {
-		w.startQuery(ctx, func() { w.page.isAskingEarly.Store(false) })
+	if isByNumber && finalCount > 0 && number >= finalCount && remaining <= witnessLeadTime {
+		w.askWitnesses(ctx, time.Now().Add(remaining))
 	}
 }
 
 // waitForWitnesses is for a non-final block. It returns after at most checkpointWitnessTimeout.
 func (w *witnessSet) waitForWitnesses(ctx context.Context) {
-	if w.addWitnesses(nil) >= w.getPendingQuorum() {
-		return
-	}
-	if w.ended == nil {
-		w.startQuery(ctx, func() {})
-	}
-	select {
-	case <-w.ended:
-	case <-time.After(checkpointWitnessTimeout):
+	if ended := w.askWitnesses(ctx, time.Now()); ended != nil {
+		select {
+		case <-ended:
+		case <-time.After(checkpointWitnessTimeout):
+		}
 	}
 }
