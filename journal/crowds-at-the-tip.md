@@ -42,7 +42,7 @@ The same test with `-crowd-rate 90 -crowd-duration 3s -crowd-step 2` and 30% dow
 | Change | p90, s | p99, s | Kept |
 | --- | --- | --- | --- |
 | None | 1.62 | 2.11 | |
-| After a refusal, half of each wave follows the latest redirect | 1.47 | 1.87 | A change of the client's lookup |
+| After a refusal, half of each wave follows the latest redirect | 1.47 | 1.87 | Yes, in the client's lookup |
 | Refusals name the least often named members first | 1.53 | 1.96 | No: within the noise, and a fresh false member would always be first |
 | The same for fills too | 1.60 | 2.12 | No |
 | The former, and invited nodes until there are members | 1.54 | 2.00 | No |
