@@ -33,9 +33,9 @@ func (p *partner) hasUnreadChanges(hasNegativeAnswers bool) bool {
 }
 
 // readChanges reads the peer's log to its end, or for about maxTaskSize records.
-func (r *Repairer) readChanges(ctx context.Context, peer recipient) error {
+func (q inquirer) readChanges(ctx context.Context) error {
 	for range maxTaskSize / wire.MaxInventoryCount {
-		if reply, err := r.exchangeInventory(ctx, peer, nil); err != nil || !reply.Changes.HasMore {
+		if reply, err := q.exchangeInventory(ctx, nil); err != nil || !reply.Changes.HasMore {
 			return err
 		}
 	}
@@ -43,15 +43,13 @@ func (r *Repairer) readChanges(ctx context.Context, peer recipient) error {
 }
 
 // exchangeInventory asks the peer about positions, and applies the changes that its reply lists.
-func (r *Repairer) exchangeInventory(
-	ctx context.Context, peer recipient, positions []uint64,
-) (*wire.InventoryReply, error) {
-	r.mutex.Lock()
-	request := &wire.Inventory{Positions: positions, Since: new(peer.partner.feed.cursor)}
-	r.mutex.Unlock()
+func (q inquirer) exchangeInventory(ctx context.Context, positions []uint64) (*wire.InventoryReply, error) {
+	q.repairer.mutex.Lock()
+	request := &wire.Inventory{Positions: positions, Since: new(q.partner.feed.cursor)}
+	q.repairer.mutex.Unlock()
 	reply := new(wire.InventoryReply)
 	sendTime := time.Now()
-	if err := r.Endpoint.Exchange(ctx, peer.Contact, request, reply); err != nil {
+	if err := q.repairer.Endpoint.Exchange(ctx, q.Contact, request, reply); err != nil {
 		return nil, err
 	}
 	if len(reply.IsHeld) != len(positions) {
@@ -60,18 +58,18 @@ func (r *Repairer) exchangeInventory(
 	if reply.Changes == nil {
 		return nil, fmt.Errorf("%w: the reply to an inventory with a cursor has no changes", wire.ErrMalformed)
 	}
-	peer.partner.path.observeRoundTrip(time.Since(sendTime))
-	r.applyChanges(peer, reply.Status, reply.Changes, sendTime)
+	q.partner.path.observeRoundTrip(time.Since(sendTime))
+	q.applyChanges(reply.Status, reply.Changes, sendTime)
 	return reply, nil
 }
 
 // applyChanges updates or outdates the peer's answers for the records that changes lists.
-func (r *Repairer) applyChanges(peer recipient, status wire.Status, changes *wire.Changes, sendTime time.Time) {
+func (q inquirer) applyChanges(status wire.Status, changes *wire.Changes, sendTime time.Time) {
 	now := time.Now()
-	peer.table.RecordAnswer(peer.Contact, status, now)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	known := peer.partner
+	q.table.RecordAnswer(q.Contact, status, now)
+	q.repairer.mutex.Lock()
+	defer q.repairer.mutex.Unlock()
+	known := q.partner
 	known.observeStatus(status, now)
 	occupancy := known.feed.occupancy
 	if changes.HasGap {
@@ -79,28 +77,29 @@ func (r *Repairer) applyChanges(peer recipient, status wire.Status, changes *wir
 	}
 	if changes.HasGap && !known.feed.readTime.IsZero() {
 		known.versions.log++
-		r.planned = inputs{} // The next pass plans everything, within the limit of replans.
+		q.repairer.planned = inputs{} // The next pass plans everything, within the limit of replans.
 	}
 	known.feed = changeFeed{
 		cursor: changes.Next, readTime: sendTime, epoch: status.Epoch, hasMore: changes.HasMore, occupancy: occupancy,
 	}
 	for index, position := range changes.Positions {
 		if occupancy != nil {
-			occupancy.AddDistance(position ^ peer.Position)
+			occupancy.AddDistance(position ^ q.Position)
 		}
 		holding := placement.HoldingUnknown
 		// A claim that is due for a spot check goes through an inquiry.
 		if index < len(changes.IsHeld) && (!changes.IsHeld[index] || now.Before(known.nextSpotCheck)) {
 			holding = convertToHolding(changes.IsHeld[index])
 		}
-		r.applyChange(known, position, holding)
+		q.applyChange(position, holding)
 	}
 }
 
-// applyChange sets the answer of known for the record at position. HoldingUnknown makes the node ask again.
-func (r *Repairer) applyChange(known *partner, position uint64, holding placement.Holding) {
-	found, slot := r.pages.findRecord(r.Self.Position ^ position)
-	answers := found.findHoldings(known)
+// applyChange sets the peer's answer for the record at position. HoldingUnknown makes the node ask again.
+// The caller holds the mutex.
+func (q inquirer) applyChange(position uint64, holding placement.Holding) {
+	found, slot := q.repairer.pages.findRecord(q.repairer.Self.Position ^ position)
+	answers := found.findHoldings(q.partner)
 	if slot < 0 || answers == nil || !answers.known.hasSlot(slot) {
 		return
 	}
@@ -109,7 +108,7 @@ func (r *Repairer) applyChange(known *partner, position uint64, holding placemen
 	} else if !answers.setHolding(slot, holding) {
 		return
 	}
-	r.invalidatePage(found)
+	q.repairer.invalidatePage(found)
 }
 
 // applyOccupancy answers for the unasked records of listed that the partner's occupancy map excludes.

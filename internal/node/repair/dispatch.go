@@ -106,11 +106,15 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		// Inquiries and offers take turns, so that a status that keeps changing starves neither.
 		case sum.hasInquiries && (sum.offerOrder == noOffer || !known.isOfferNext):
 			known.isOfferNext = true
-			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.runInquiries(ctx, peer) })
+			r.startTask(ctx, known, taskInquiry, func(peer recipient) error {
+				return r.newInquirer(peer).runInquiries(ctx)
+			})
 		// Every other task reads changes too, but a paced offer may wait for long.
 		case hasUnreadChanges && !isSpotCheckNext && (sum.offerOrder == noOffer || !known.isOfferNext):
 			known.isOfferNext = true
-			r.startTask(ctx, known, taskInquiry, func(peer recipient) error { return r.readChanges(ctx, peer) })
+			r.startTask(ctx, known, taskInquiry, func(peer recipient) error {
+				return r.newInquirer(peer).readChanges(ctx)
+			})
 		case sum.offerOrder != noOffer:
 			known.isOfferNext, offering = false, append(offering, known)
 			if sum.hasInquiries || hasUnreadChanges {
@@ -119,7 +123,7 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 		case isSpotCheckNext:
 			distances := r.selectRecords(known, func(_ *page, h *holdings) slotSet { return h.held })
 			r.startTask(ctx, known, taskChallenge, func(peer recipient) error {
-				return r.queryHoldings(ctx, peer, routing.SampleSlice(distances, spotCheckCount))
+				return r.newInquirer(peer).queryHoldings(ctx, routing.SampleSlice(distances, spotCheckCount))
 			})
 		}
 	}

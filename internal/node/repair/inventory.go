@@ -23,61 +23,71 @@ const (
 	inquiryTimeSlice = 5 * time.Second
 )
 
+// inquirer learns which records one partner holds, within a task. Its methods take the mutex themselves.
+type inquirer struct {
+	recipient
+	repairer *Repairer
+}
+
+func (r *Repairer) newInquirer(peer recipient) inquirer {
+	return inquirer{recipient: peer, repairer: r}
+}
+
 // runInquiries asks the peer what the plans need to know from it.
-func (r *Repairer) runInquiries(ctx context.Context, peer recipient) error {
+func (q inquirer) runInquiries(ctx context.Context) error {
 	endTime := time.Now().Add(inquiryTimeSlice)
-	distances, hasMore := r.selectInquiries(peer.partner)
+	distances, hasMore := q.selectInquiries()
 	// The feed keeps the answers current, and shows whether the peer compares ranges. An inventory reads it anyway.
-	if len(distances) > wire.MaxInventoryCount && !r.isFeedCurrent(peer.partner) {
-		if err := r.readChanges(ctx, peer); err != nil {
+	if len(distances) > wire.MaxInventoryCount && !q.isFeedCurrent() {
+		if err := q.readChanges(ctx); err != nil {
 			return err
 		}
-		distances, hasMore = r.selectInquiries(peer.partner)
+		distances, hasMore = q.selectInquiries()
 	}
 	for {
-		if len(distances) > wire.MaxInventoryCount && r.canCompareRanges(peer.partner) {
+		if len(distances) > wire.MaxInventoryCount && q.canCompareRanges() {
 			var err error
-			if distances, err = r.compareHoldings(ctx, peer, distances); err != nil {
+			if distances, err = q.compareHoldings(ctx, distances); err != nil {
 				return err
 			}
 		}
-		if err := r.queryHoldings(ctx, peer, distances); err != nil || !hasMore || time.Now().After(endTime) {
+		if err := q.queryHoldings(ctx, distances); err != nil || !hasMore || time.Now().After(endTime) {
 			return err
 		}
-		distances, hasMore = r.selectInquiries(peer.partner)
+		distances, hasMore = q.selectInquiries()
 	}
 }
 
-func (r *Repairer) isFeedCurrent(known *partner) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return !known.feed.readTime.IsZero() && !known.hasUnreadChanges(true)
+func (q inquirer) isFeedCurrent() bool {
+	q.repairer.mutex.Lock()
+	defer q.repairer.mutex.Unlock()
+	return !q.partner.feed.readTime.IsZero() && !q.partner.hasUnreadChanges(true)
 }
 
-func (r *Repairer) canCompareRanges(known *partner) bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return known.feed.occupancy != nil
+func (q inquirer) canCompareRanges() bool {
+	q.repairer.mutex.Lock()
+	defer q.repairer.mutex.Unlock()
+	return q.partner.feed.occupancy != nil
 }
 
-// selectInquiries starts with the records that known has never answered for. They count as
+// selectInquiries starts with the records that the peer has never answered for. They count as
 // copies meanwhile, so a peer must not evade them while it answers for others.
-func (r *Repairer) selectInquiries(known *partner) (distances []uint64, hasMore bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (q inquirer) selectInquiries() (distances []uint64, hasMore bool) {
+	q.repairer.mutex.Lock()
+	defer q.repairer.mutex.Unlock()
 	limit := maxTaskSize
-	if known.feed.occupancy != nil {
+	if q.partner.feed.occupancy != nil {
 		limit = wire.MaxComparedCount
 	}
 	for _, isRepeated := range []bool{false, true} {
 		start := len(distances)
-		for _, listed := range r.pages.pages {
-			answers := listed.findHoldings(known)
+		for _, listed := range q.repairer.pages.pages {
+			answers := listed.findHoldings(q.partner)
 			if answers == nil || answers.inquiries == 0 {
 				continue
 			}
-			if r.applyOccupancy(listed, answers) {
-				r.invalidatePage(listed)
+			if q.repairer.applyOccupancy(listed, answers) {
+				q.repairer.invalidatePage(listed)
 			}
 			for slot := range answers.inquiries.listSlots() {
 				if answers.known.hasSlot(slot) == isRepeated {
@@ -94,13 +104,13 @@ func (r *Repairer) selectInquiries(known *partner) (distances []uint64, hasMore 
 }
 
 // queryHoldings asks which of the records at distances the peer holds.
-func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances []uint64) error {
+func (q inquirer) queryHoldings(ctx context.Context, distances []uint64) error {
 	for batch := range slices.Chunk(distances, wire.MaxInventoryCount) {
 		positions := make([]uint64, len(batch))
 		for index, distance := range batch {
-			positions[index] = r.Self.Position ^ distance
+			positions[index] = q.repairer.Self.Position ^ distance
 		}
-		reply, err := r.exchangeInventory(ctx, peer, positions)
+		reply, err := q.exchangeInventory(ctx, positions)
 		if err != nil {
 			return err
 		}
@@ -112,7 +122,7 @@ func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances 
 				missing = append(missing, distance)
 			}
 		}
-		if err := r.recordClaims(ctx, peer, reply.Status, claimed, missing); err != nil {
+		if err := q.recordClaims(ctx, reply.Status, claimed, missing); err != nil {
 			return err
 		}
 	}
@@ -120,14 +130,12 @@ func (r *Repairer) queryHoldings(ctx context.Context, peer recipient, distances 
 }
 
 // recordClaims stores the answers of a reply with the given status, once a sample of the claims has passed.
-func (r *Repairer) recordClaims(
-	ctx context.Context, peer recipient, status wire.Status, claimed, missing []uint64,
-) error {
-	claimed, missing = r.excludeSharedPositions(claimed, missing)
-	if err := r.checkClaims(ctx, peer, claimed, status.Epoch); err != nil {
+func (q inquirer) recordClaims(ctx context.Context, status wire.Status, claimed, missing []uint64) error {
+	claimed, missing = q.repairer.excludeSharedPositions(claimed, missing)
+	if err := q.checkClaims(ctx, claimed, status.Epoch); err != nil {
 		return err
 	}
-	r.recordHoldings(peer, status, slices.Concat(claimed, missing), func(index int) placement.Holding {
+	q.repairer.recordHoldings(q.recipient, status, slices.Concat(claimed, missing), func(index int) placement.Holding {
 		return convertToHolding(index < len(claimed))
 	})
 	return nil
@@ -142,17 +150,17 @@ func convertToHolding(isHeld bool) placement.Holding {
 
 // checkClaims challenges a sample of the records that the peer has claimed in epoch, if a spot check is due.
 // An honest peer that has lost one since shows another epoch or a smaller radius.
-func (r *Repairer) checkClaims(ctx context.Context, peer recipient, claimed []uint64, epoch uint32) error {
-	r.mutex.Lock()
-	isDue := time.Now().After(peer.partner.nextSpotCheck)
-	r.mutex.Unlock()
+func (q inquirer) checkClaims(ctx context.Context, claimed []uint64, epoch uint32) error {
+	q.repairer.mutex.Lock()
+	isDue := time.Now().After(q.partner.nextSpotCheck)
+	q.repairer.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
 	var sample []replication.Item
 	for _, index := range rand.Perm(len(claimed)) {
-		if entries := r.listEntries(claimed[index]); len(entries) == 1 {
-			sample = append(sample, r.Archive.NewItem(entries[0]))
+		if entries := q.repairer.listEntries(claimed[index]); len(entries) == 1 {
+			sample = append(sample, q.repairer.Archive.NewItem(entries[0]))
 		}
 		if len(sample) == spotCheckCount {
 			break
@@ -161,14 +169,14 @@ func (r *Repairer) checkClaims(ctx context.Context, peer recipient, claimed []ui
 	if len(sample) == 0 {
 		return nil
 	}
-	result, err := replication.Challenge(ctx, r.Endpoint, peer.Contact, sample)
+	result, err := replication.Challenge(ctx, q.repairer.Endpoint, q.Contact, sample)
 	if err != nil {
 		return err
 	}
 	for index, outcome := range result.Outcomes {
 		id, status := sample[index].Describe().ID, result.Status
 		if outcome == replication.OutcomeDeclined && status.Epoch == epoch && !status.Flags.Has(wire.FlagLeaving) &&
-			id.Position()^peer.Position <= status.Radius {
+			id.Position()^q.Position <= status.Radius {
 			return fmt.Errorf("%w: the peer claimed record %v and cannot prove it", record.ErrInvalidConfirmation, id)
 		}
 	}
@@ -177,8 +185,8 @@ func (r *Repairer) checkClaims(ctx context.Context, peer recipient, claimed []ui
 		(slices.Contains(result.Outcomes, replication.OutcomeDeclined) || result.Status.Flags.Has(wire.FlagSyncing)) {
 		return fmt.Errorf("the peer proved none of %d sampled records", len(sample))
 	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	peer.partner.nextSpotCheck = time.Now().Add(spotCheckInterval/2 + rand.N(spotCheckInterval))
+	q.repairer.mutex.Lock()
+	defer q.repairer.mutex.Unlock()
+	q.partner.nextSpotCheck = time.Now().Add(spotCheckInterval/2 + rand.N(spotCheckInterval))
 	return nil
 }

@@ -104,7 +104,7 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 		// Another holder may have delivered them. An inventory costs far less than
 		// an offer, which makes both sides read and hash every record.
 		checked := queue[:min(len(queue), wire.MaxInventoryCount, wire.MaxOfferCount)]
-		if err := r.queryHoldings(ctx, peer, checked); err != nil {
+		if err := r.newInquirer(peer).queryHoldings(ctx, checked); err != nil {
 			return err
 		}
 		items, size, takenCount := r.takeBatch(peer, checked)

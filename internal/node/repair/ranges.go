@@ -65,11 +65,11 @@ func (s *rangeSearch) takeRequest(salt uint64) (ranges [][]uint64, request *wire
 
 // compareHoldings records the peer's answers for whole ranges of at most wire.MaxComparedCount distinct distances,
 // which it overwrites. It returns the distances that remain to be listed.
-func (r *Repairer) compareHoldings(ctx context.Context, peer recipient, distances []uint64) ([]uint64, error) {
+func (q inquirer) compareHoldings(ctx context.Context, distances []uint64) ([]uint64, error) {
 	// The same XOR converts a distance from the node into one from the peer, and back.
 	convertDistances := func(distances []uint64) []uint64 {
 		for index := range distances {
-			distances[index] ^= r.Self.Position ^ peer.Position
+			distances[index] ^= q.repairer.Self.Position ^ q.Position
 		}
 		return distances
 	}
@@ -78,7 +78,7 @@ func (r *Repairer) compareHoldings(ctx context.Context, peer recipient, distance
 	for search.splitRange(distances); len(search.pending) > 0; {
 		ranges, request := search.takeRequest(rand.Uint64())
 		var reply wire.RangeResults
-		if err := r.Endpoint.Exchange(ctx, peer.Contact, request, &reply); err != nil {
+		if err := q.repairer.Endpoint.Exchange(ctx, q.Contact, request, &reply); err != nil {
 			return nil, err
 		}
 		if len(reply.Results) != len(ranges) {
@@ -95,7 +95,7 @@ func (r *Repairer) compareHoldings(ctx context.Context, peer recipient, distance
 				search.splitRange(ranges[index])
 			}
 		}
-		err := r.recordClaims(ctx, peer, reply.Status, convertDistances(claimed), convertDistances(missing))
+		err := q.recordClaims(ctx, reply.Status, convertDistances(claimed), convertDistances(missing))
 		if err != nil {
 			return nil, err
 		}

@@ -28,6 +28,7 @@ var ErrRejected = errors.New("rejected offer")
 
 // Receiver answers offers, challenges and inventories for a node. It is safe for concurrent use.
 type Receiver struct {
+	inventoryServer
 	// ReceivedBytes and StoredBytes count the header and payload bytes of offered records.
 	ReceivedBytes, StoredBytes atomic.Uint64
 
@@ -35,7 +36,6 @@ type Receiver struct {
 	getStatus    func() wire.Status
 	networkID    [32]byte
 	admission    admission
-	firstLogID   uint32
 	decodeBudget *decodeBudget
 	// onRepair is called when a neighbor has sent records that the node lacked.
 	onRepair func()
@@ -45,8 +45,13 @@ type Receiver struct {
 func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status, onRepair func()) *Receiver {
 	suspensionEnds, _ := simplelru.NewLRU[netip.AddrPort, time.Time](maxSuspendedSenders, nil)
 	return &Receiver{
-		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair, firstLogID: rand.Uint32(), decodeBudget: newDecodeBudget(),
-		admission: admission{archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim), suspensionEnds: suspensionEnds},
+		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair,
+		decodeBudget:    newDecodeBudget(),
+		inventoryServer: inventoryServer{archive: archive, getStatus: getStatus, firstLogID: rand.Uint32()},
+		admission: admission{
+			archive: archive, claims: make(map[*claim]struct{}), byID: make(map[content.ID]*claim),
+			suspensionEnds: suspensionEnds,
+		},
 	}
 }
 
