@@ -16,6 +16,8 @@ import (
 const (
 	// newRecordDelay leaves the bridge time to reach a new record's other owners.
 	newRecordDelay = 10 * time.Second
+	// inheritedRecordDelay lets a restarted node probe its stored table, whose peers count as silent until then.
+	inheritedRecordDelay = 5 * time.Second
 	// inquiryDelay is how long offers wait for feeds: one pass reads them, and the next has the answers.
 	inquiryDelay = 2 * passInterval
 )
@@ -86,6 +88,9 @@ func (r *Repairer) planPage(current *pass, index int) {
 		tracked.readiness = placement.HandOffPending
 		isDeparting := tracked.distance > r.plannedRadius
 		firstPlanTime := tracked.arrivalTime.addDuration(newRecordDelay)
+		if tracked.isInherited {
+			firstPlanTime = tracked.arrivalTime.addDuration(inheritedRecordDelay)
+		}
 		isRemotePlanDue := tracked.remotePlanTime == 0 || now >= tracked.remotePlanTime.addDuration(remotePlanInterval)
 		switch neighborhood := r.findRegion(position); {
 		case IsReplaced(entries[slot], current.state):
