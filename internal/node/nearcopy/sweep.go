@@ -21,9 +21,14 @@ const (
 	pollInterval = 5 * time.Second
 	// maxMeasurementTime covers two paced probes of each neighbor.
 	maxMeasurementTime = 5 * time.Minute
-	// measurementBatchSize probes for each pollInterval measure a whole neighborhood in under a minute.
-	// Only the nodes of small regions need that. At the pace of announcements it takes 2 minutes or more.
-	measurementBatchSize = 40
+	// Probes that are measurementInterval apart measure a whole neighborhood in under a minute. Only the
+	// nodes of small regions need that. The prober's pace takes 2 minutes, with slowMeasurementCount in each poll.
+	measurementInterval  = 125 * time.Millisecond
+	slowMeasurementCount = 10
+	// With timers that are later than maxMeasurementDelay, a round trip can gain routing.NearMargin.
+	maxMeasurementDelay = routing.NearMargin / timing.WakeupCount
+	// answerDelay lets the last probe of a poll return from another continent.
+	answerDelay = 500 * time.Millisecond
 	// A sweep receives sweepRate bytes per second, so 2.5 GB take 2 hours. Each fetch counts as lookupCost more.
 	sweepRate  = 500_000
 	lookupCost = 20_000
@@ -91,16 +96,28 @@ func (k *Keeper) measureVicinity(ctx context.Context) routing.Vicinity {
 			return vicinity
 		}
 		k.Backlog.CompareAndSwap(0, 1)
-		peers = peers[:min(len(peers), measurementBatchSize)]
-		if k.HasSpareCapacity() {
-			k.Prober.Schedule(peers...)
-		} else {
-			k.Prober.Refresh(peers...)
-		}
-		if !timing.Sleep(ctx, pollInterval) {
+		if !k.probePeers(ctx, peers) {
 			return vicinity
 		}
 	}
+}
+
+// probePeers probes the first of peers for pollInterval, one at a time, because a burst would lengthen their round
+// trips. So does a busy host, which leaves them to the prober's slower pace. It returns false if ctx has ended.
+func (k *Keeper) probePeers(ctx context.Context, peers []wire.Contact) bool {
+	endTime := time.Now().Add(pollInterval)
+	for index, peer := range peers[:min(len(peers), int(pollInterval/measurementInterval))] {
+		dueTime := time.Now().Add(measurementInterval)
+		if !timing.Sleep(ctx, measurementInterval) {
+			return false
+		}
+		if timing.MeasureLateness(dueTime) > maxMeasurementDelay || !k.HasSpareCapacity() {
+			k.Prober.Refresh(peers[index:min(len(peers), index+slowMeasurementCount)]...)
+			break
+		}
+		k.Prober.Schedule(peer)
+	}
+	return timing.Sleep(ctx, max(time.Until(endTime), answerDelay))
 }
 
 // waitForCapacity returns false if ctx ends before the node and the mesh are fit for optional work.
