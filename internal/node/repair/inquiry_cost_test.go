@@ -135,3 +135,21 @@ func TestOutageCostsFewInquiries(t *testing.T) {
 		}
 	})
 }
+
+func TestRecordsThatKeepArrivingShareInquiries(t *testing.T) {
+	const recordCount = 120
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		meter := &inquiryMeter{mesh: mesh}
+		nodes := mesh.StartNodes(2, meter.configureNode)
+		history := testmesh.NewLedger(t, mesh.Signers, recordCount, recordCount, 1)
+		for _, block := range history.Records {
+			for _, holder := range nodes {
+				holder.StoreRecords(history.State, block)
+			}
+			time.Sleep(time.Second)
+		}
+		if requestCount := meter.requestCount.Load() / 2; requestCount == 0 || requestCount > 10 {
+			t.Errorf("each node received %d inquiries for %d records, expected 1 to 10", requestCount, recordCount)
+		}
+	})
+}

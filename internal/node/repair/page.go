@@ -53,6 +53,8 @@ type recordState struct {
 	// holderCount is the part of copyCount that has answered.
 	holderCount uint8
 	readiness   placement.Readiness
+	// firstPlanDelay is the seconds from arrivalTime to the first plan.
+	firstPlanDelay uint8
 	// isInherited is true for a record from before the node's start.
 	isInherited bool
 	// peakHolderCount is the most holders that a plan of this run has found, up to network.SavedCopies.
@@ -105,6 +107,8 @@ type pageList struct {
 	pages     []*page
 	// cursor is the index of the page at which the next pass starts.
 	cursor int
+	// batchTime is the time of the first plan of the newest record.
+	batchTime timestamp
 }
 
 func newPageList(source recordLister, now time.Time) pageList {
@@ -173,7 +177,7 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 	for _, entry := range added {
 		slot := (^refreshed.used).getFirstSlot()
 		entriesBySlot[slot], refreshed.used = entry, refreshed.used|1<<slot
-		refreshed.records[slot] = recordState{distance: getDistance(entry), arrivalTime: l.encodeTime(now), isInherited: !refreshed.isListed}
+		refreshed.records[slot] = l.newRecordState(getDistance(entry), !refreshed.isListed, l.encodeTime(now))
 	}
 	for slot := range refreshed.used.listSlots() {
 		refreshed.records[slot].size = uint32(entriesBySlot[slot].Size)
@@ -181,6 +185,23 @@ func (l *pageList) refreshPage(index int, now time.Time) (entriesBySlot [pageSiz
 	refreshed.setSharedDistances(sharedDistances)
 	refreshed.isListed = true
 	return entriesBySlot
+}
+
+// newRecordState schedules the first plan of a record that is first listed at now.
+func (l *pageList) newRecordState(distance uint64, isInherited bool, now timestamp) recordState {
+	planTime := now.addDuration(inheritedRecordDelay)
+	if !isInherited {
+		earliestTime := now.addDuration(newRecordDelay)
+		if l.batchTime <= now {
+			l.batchTime = earliestTime
+		} else if l.batchTime < earliestTime {
+			l.batchTime = l.batchTime.addDuration(newRecordBatchInterval)
+		}
+		planTime = l.batchTime
+	}
+	return recordState{
+		distance: distance, arrivalTime: now, firstPlanDelay: uint8(planTime - now), isInherited: isInherited,
+	}
 }
 
 // setSharedDistances also forgets the answers for a position that has gained a record, because they concern one only.

@@ -16,6 +16,9 @@ import (
 const (
 	// newRecordDelay leaves the bridge time to reach a new record's other owners.
 	newRecordDelay = 10 * time.Second
+	// While records keep arriving, their first plans are newRecordBatchInterval apart. Each costs an inventory with
+	// every partner, however few records it has.
+	newRecordBatchInterval = 20 * time.Second
 	// inheritedRecordDelay lets a restarted node probe its stored table, whose peers count as silent until then.
 	inheritedRecordDelay = 5 * time.Second
 	// inquiryDelay is how long offers wait for feeds: one pass reads them, and the next has the answers.
@@ -87,10 +90,7 @@ func (r *Repairer) planPage(current *pass, index int) {
 		tracked, position := &planned.records[slot], entries[slot].ID.Position()
 		tracked.readiness = placement.HandOffPending
 		isDeparting := tracked.distance > r.plannedRadius
-		firstPlanTime := tracked.arrivalTime.addDuration(newRecordDelay)
-		if tracked.isInherited {
-			firstPlanTime = tracked.arrivalTime.addDuration(inheritedRecordDelay)
-		}
+		firstPlanTime := tracked.arrivalTime + timestamp(tracked.firstPlanDelay)
 		isRemotePlanDue := tracked.remotePlanTime == 0 || now >= tracked.remotePlanTime.addDuration(remotePlanInterval)
 		switch neighborhood := r.findRegion(position); {
 		case IsReplaced(entries[slot], current.state):
