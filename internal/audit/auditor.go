@@ -10,6 +10,7 @@ import (
 	"errors"
 	"maps"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
@@ -106,6 +107,8 @@ type remoteMesh struct {
 	*crawl.Crawler
 	population.EndpointPinger
 	streams *quicstream.Streams
+	// leasedTiles is set while the lease of the latest state is expired.
+	leasedTiles atomic.Pointer[leasedTileFetcher]
 }
 
 // FetchCheckpoint first asks the seeds and other nodes for a lease that revokes the signers.
@@ -126,11 +129,24 @@ func (m *remoteMesh) Fetch(
 	if kind == content.KindBlock {
 		return m.FetchBulk(ctx, kind, reference)
 	}
+	if tiles := m.leasedTiles.Load(); tiles != nil && kind == content.KindTile {
+		index, _ := reference.Number()
+		return tiles.fetchTile(ctx, index)
+	}
 	return m.Client.Fetch(ctx, kind, reference)
 }
 
 func (m *remoteMesh) FetchState(ctx context.Context, nodes []crawl.Node) (*commitment.State, error) {
-	return crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
+	state, err := crawl.FetchState(ctx, m.streams, m.GetPolicy(), nodes)
+	if err != nil {
+		return nil, err
+	}
+	var tiles *leasedTileFetcher
+	if state.GetPolicy().Lease.IsExpired(time.Now()) {
+		tiles = newLeasedTileFetcher(m.Endpoint, state, nodes)
+	}
+	m.leasedTiles.Store(tiles)
+	return state, nil
 }
 
 func (m *remoteMesh) ChallengeNode(

@@ -4,11 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 	"github.com/nuvola-mesh/nuvola/internal/history/export"
@@ -48,11 +51,11 @@ If a block is unavailable, the error lists all gaps as arguments of 'nuvola brid
 		if err != nil {
 			return err
 		}
-		meshClient, err := openExportClient(command.Context(), config, hooks, blocks.Last)
+		meshClient, err := openEpochClients(command.Context(), config, hooks, blocks)
 		if err != nil {
 			return err
 		}
-		defer meshClient.Close()
+		defer meshClient.closeClients()
 		options.First, options.Last, options.Progress = blocks.First, blocks.Last, command.ErrOrStderr()
 		options.FindGaps = func(ctx context.Context, remaining units.BlockRange) ([]units.BlockRange, error) {
 			auditor, err := openAuditor(command, networkFlag, hooks, 0)
@@ -69,6 +72,46 @@ If a block is unavailable, the error lists all gaps as arguments of 'nuvola brid
 		return err
 	}
 	return command
+}
+
+// epochClients gives each concurrent epoch its own client, and so its own socket and receiving goroutine.
+type epochClients struct {
+	*client.Client
+	all []*client.Client
+}
+
+func openEpochClients(
+	ctx context.Context, config *network.Config, hooks *Hooks, blocks units.BlockRange,
+) (*epochClients, error) {
+	epochCount := blocks.Last/era.EpochSize - blocks.First/era.EpochSize + 1
+	clients := &epochClients{all: make([]*client.Client, min(epochCount, export.ConcurrentEpochCount))}
+	var openings errgroup.Group
+	for index := range clients.all {
+		openings.Go(func() (err error) {
+			clients.all[index], err = openExportClient(ctx, config, hooks, blocks.Last)
+			return err
+		})
+	}
+	if err := openings.Wait(); err != nil {
+		clients.closeClients()
+		return nil, err
+	}
+	clients.Client = clients.all[0]
+	return clients, nil
+}
+
+func (c *epochClients) FetchRange(
+	ctx context.Context, kind content.Kind, first, last uint64,
+) iter.Seq2[*content.Piece, error] {
+	return c.all[first/era.EpochSize%uint64(len(c.all))].FetchRange(ctx, kind, first, last)
+}
+
+func (c *epochClients) closeClients() {
+	for _, opened := range c.all {
+		if opened != nil {
+			_ = opened.Close()
+		}
+	}
 }
 
 // openExportClient returns a client with the highest lease of the mesh. An export needs a checkpoint, so

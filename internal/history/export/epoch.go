@@ -18,9 +18,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/history/era"
 )
 
-// concurrentEpochCount archives are written at once. One writer compresses and hashes about 2 Gbit/s, and
-// its range slows down at the start and at the end. Each range holds up to 64 MiB.
-const concurrentEpochCount = 4
+// ConcurrentEpochCount archives are written at once. A client receives about 0.7 Gbit/s
+// on one goroutine, and each range holds up to 64 MiB.
+const ConcurrentEpochCount = 4
 
 // stagedEpoch is an epoch whose archive is complete: either an existing one, or a new one at stagingPath.
 type stagedEpoch struct {
@@ -42,7 +42,7 @@ func (e *exporter) stageEpochs(ctx context.Context) iter.Seq2[*stagedEpoch, erro
 		defer tasks.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		started, isStopped := make(chan *stagedEpoch, concurrentEpochCount-1), make(chan struct{})
+		started, isStopped := make(chan *stagedEpoch, ConcurrentEpochCount-1), make(chan struct{})
 		defer close(isStopped)
 		tasks.Go(func() {
 			defer close(started)
