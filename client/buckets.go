@@ -27,6 +27,9 @@ const (
 	maxConcurrentIndexReads = 2 * wire.SlotCount
 	// newBlockRetryDelay is about the time from a checkpoint until its last block and that block's root have arrived.
 	newBlockRetryDelay = 500 * time.Millisecond
+	// slotFillDelay after its head, a large block has usually reached its slot. An earlier request is passed from node
+	// to node, at four times the bytes.
+	slotFillDelay = time.Second
 )
 
 var (
@@ -251,6 +254,13 @@ func (c *Client) fetchOfBlock(ctx context.Context, key content.Key, number uint6
 		case time.Now().After(deadline) || !timing.Sleep(ctx, newBlockRetryDelay):
 			return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}
+	}
+}
+
+// waitForSlot delays the first read of the index of latest, if that block has just appeared.
+func waitForSlot(ctx context.Context, latest *content.Piece) {
+	if latest.Unconfirmed && latest.Confirmations == 0 {
+		timing.Sleep(ctx, slotFillDelay)
 	}
 }
 

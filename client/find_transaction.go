@@ -141,6 +141,7 @@ func (c *Client) WaitForTransaction(ctx context.Context, hash ledger.Hash, first
 	lastErr := errNotInRange
 	for latest, err := range c.followLatest(ctx) {
 		if first := max(firstBlock, c.getIndexStart()); err == nil && first <= latest.Number {
+			waitForSlot(ctx, latest)
 			var piece *content.Piece
 			searched := bucketRange{first: first, last: latest.Number, lastHash: latest.Hash}
 			if piece, err = c.searchRange(ctx, hash, searched); err == nil {

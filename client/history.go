@@ -227,6 +227,7 @@ func (c *Client) readNewBlocks(
 	if latest.Number < cursor.first || cursor.hashes[latest.Number] == latest.Hash {
 		return nil, nil
 	}
+	waitForSlot(ctx, latest)
 	// Each pass adds one ancestor, and finds the other buckets in the cache.
 	for first := min(cursor.next, latest.Number); ; first-- {
 		buckets, err := c.readAddressBuckets(ctx, address, first, latest.Number, latest.Hash)

@@ -69,7 +69,20 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 			reported = append(reported, peer.Contact)
 		}
 	}
+	if len(answered)+len(reported) == 0 && l.question.Kind == content.KindBucket {
+		return l.selectKnownSlotMembers(number)
+	}
 	return append(answered, reported...)
+}
+
+// selectKnownSlotMembers returns the directory's nodes in the slot of block number, near or not. They have its run
+// ready, whereas an owner would compute it for longer than the lookup waits.
+func (l *Lookup) selectKnownSlotMembers(number uint64) []wire.Contact {
+	slot := wire.GetBlockSlot(number)
+	target := uint64(slot)<<(64-wire.SlotBits) | content.NumberID(number).Position()>>wire.SlotBits
+	return slices.DeleteFunc(l.config.Directory.FindClosest(target, spareHolderCount), func(known wire.Contact) bool {
+		return wire.GetNodeSlot(known.Position) != slot
+	})
 }
 
 // prependLikelyHolders gives them the first wave. In later waves they take turns with
@@ -83,6 +96,9 @@ func (l *Lookup) prependLikelyHolders(seeds []wire.Contact) []wire.Contact {
 	}
 	_, isInSlot := l.getRecentNumber(wire.SlotDepth)
 	l.lacksSlotPeers = isInSlot && l.question.Kind != content.KindHeader && len(holders) < minSlotPeerCount
+	if l.question.Kind == content.KindBucket && len(holders) > 0 {
+		l.lacksSlotPeers = false // A list has twice the size of the answer.
+	}
 	width := l.search.widths[0]
 	holders = holders[:min(len(holders), width+spareHolderCount)]
 	seeds = slices.DeleteFunc(seeds, func(seed wire.Contact) bool { return slices.Contains(holders, seed) })

@@ -17,6 +17,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
+	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -44,6 +45,8 @@ var indexScenario = Scenario{
 	Summary: "Wallets on cellular links watch addresses and query the transaction index, with 30% of the nodes silenced",
 	SetDefaults: func(o *Options) {
 		o.HasIndex = true
+		o.Link = netsim.Field
+		o.NodeCount = 128 // With fewer, the outage would end the slots.
 		o.Source.HasTransfers = true
 		o.Source.BlockCount = 64
 		o.Source.LiveBlockSize = recovery.LargeBlockSize
@@ -53,7 +56,7 @@ var indexScenario = Scenario{
 		h.WaitUntilPublished()
 		first := h.ReadBridgeStatus().CommittedCount
 		addresses := h.selectAddresses()
-		h.StartLoad()
+		h.StartLoad(WithReplayArguments("--client-type=" + history.TypeNative))
 		h.PauseProcesses(h.PickNodes(outageFraction))
 		h.MarkFault()
 		start := h.ReadCounters()
@@ -110,9 +113,19 @@ func (h *Harness) selectAddresses() (selected indexedAddresses) {
 	return selected
 }
 
-func (h *Harness) newCellularWallet(value int64, confirmations *uint64) (*replay.Wallet, error) {
+// newCellularWallet returns a wallet on a cellular link, in a random region if the mesh has regions.
+func (h *Harness) newCellularWallet(confirmations *uint64) (*replay.Wallet, error) {
 	factory := &replay.Factory{NetworkFile: h.networkFile, Link: netsim.Cellular, Confirmations: confirmations}
-	return factory.NewWallet(value)
+	if h.Options.Link.IsField {
+		factory.Link = h.Options.Link
+	}
+	for {
+		wallet, err := factory.NewWallet(h.random.Int64N(workload.FirstCarrierClient))
+		if err != nil || wallet.Link.Downlink == netsim.Cellular.Downlink {
+			return wallet, err
+		}
+		_ = wallet.Close() // It has no file to write.
+	}
 }
 
 // watchSamples is what the watchers with one number of confirmations have seen.
@@ -197,7 +210,6 @@ func (h *Harness) measureWatchers(addresses indexedAddresses) {
 		defer watchers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		var value int64
 		for group := range samples {
 			s := &samples[group]
 			s.headTimes = map[ledger.Hash]time.Time{}
@@ -206,8 +218,7 @@ func (h *Harness) measureWatchers(addresses indexedAddresses) {
 				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, addresses.payee, false) },
 				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, addresses.idle, true) },
 			}, watcherCount) {
-				value++
-				wallet, err := h.newCellularWallet(value, &confirmationCounts[group])
+				wallet, err := h.newCellularWallet(&confirmationCounts[group])
 				if err != nil {
 					return err
 				}
@@ -295,8 +306,8 @@ func listHistory(ctx context.Context, wallet *client.Client, address common.Addr
 func (h *Harness) measureQuery(name string, query func(context.Context, *client.Client) error) {
 	var latencies, kilobytes []float64
 	h.RunStep("query "+name, func(ctx context.Context) error {
-		for value := range int64(indexQueryCount) {
-			wallet, err := h.newCellularWallet(value, nil)
+		for range indexQueryCount {
+			wallet, err := h.newCellularWallet(nil)
 			if err != nil {
 				return err
 			}

@@ -2,6 +2,7 @@ package runs
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -21,6 +22,8 @@ const (
 	peerSampleSize = 8
 	// settleDelay after a checkpoint, its last block and that block's root have usually reached their slot.
 	settleDelay = 3 * time.Second
+	// fillPollInterval is short beside the fill of a block.
+	fillPollInterval = 100 * time.Millisecond
 	// minPullInterval bounds the requests that wallets or a backlog cause.
 	minPullInterval = 500 * time.Millisecond
 	// A reply with backlogCount new roots shows a backlog, so the node asks again without waiting for a checkpoint.
@@ -41,7 +44,7 @@ func (k *Keeper) ServeExchange(ctx context.Context, request *transport.Request, 
 		}
 	})
 	request.Reply(&reply)
-	k.gossipRoots(ctx, added)
+	k.handleSlotRoots(ctx, added)
 }
 
 // addRoots returns those of the untrusted roots that were missing and have verified. It stops at an invalid one, so a
@@ -74,8 +77,8 @@ func (k *Keeper) isInOwnSlot(number uint64) bool {
 	return wire.GetBlockSlot(number) == wire.GetNodeSlot(k.node.Table.GetPosition())
 }
 
-// gossipRoots passes on the new roots of the node's slot.
-func (k *Keeper) gossipRoots(ctx context.Context, added []*commitment.RunRoot) {
+// handleSlotRoots passes on the new roots of the node's slot, and computes their runs.
+func (k *Keeper) handleSlotRoots(ctx context.Context, added []*commitment.RunRoot) {
 	blockCount := k.node.GetState().Checkpoint().BlockCount()
 	var offers sync.WaitGroup
 	defer offers.Wait()
@@ -86,6 +89,20 @@ func (k *Keeper) gossipRoots(ctx context.Context, added []*commitment.RunRoot) {
 		offer := &wire.ExchangeRoots{Offered: [][]byte{root.Encode()}}
 		for _, peer := range k.selectPeers(wire.SlotBits, gossipFanout) {
 			offers.Go(func() { k.exchangeRoots(ctx, peer, offer) })
+		}
+		if k.node.GetSlotStart() != 0 {
+			k.buildWhenFilled(ctx, root)
+		}
+	}
+}
+
+// buildWhenFilled has the run of a new block ready for the wallets that follow the head without confirmations.
+func (k *Keeper) buildWhenFilled(ctx context.Context, root *commitment.RunRoot) {
+	ctx, cancel := context.WithTimeout(ctx, settleDelay)
+	defer cancel()
+	for {
+		if _, err := k.builder.obtainRun(ctx, root); !errors.Is(err, ErrNotReady) || !timing.Sleep(ctx, fillPollInterval) {
+			return
 		}
 	}
 }
