@@ -18,8 +18,6 @@ type batch struct {
 	deliver func(*batch)
 	// receiveDelay is how long a received batch had waited in the kernel.
 	receiveDelay time.Duration
-	// arrivalTime is when a batch that its receiver delays reaches the downlink.
-	arrivalTime time.Duration
 }
 
 // batchPools[i] holds batches whose buffer has a capacity of 1<<i bytes.
@@ -41,24 +39,10 @@ func (b *batch) free() {
 	batchPools[bits.Len(uint(len(b.data)))].Put(b)
 }
 
-// splitIntoRuns is like findRuns, and passes a copy of each run.
-func (b batch) splitIntoRuns(
-	maxSpan time.Duration, pass passFunction, emit func(time.Duration, *batch),
-) (runCount int) {
-	b.findRuns(maxSpan, pass, func(due time.Duration, start, end int) {
-		emit(due, b.cloneRange(start, end))
-		runCount++
-	})
-	return runCount
-}
-
-// passFunction returns when a packet of size bytes is due, unless it is lost.
-type passFunction func(size int) (due time.Duration, isDelivered bool)
-
-// findRuns calls pass with the size of each packet, and emit with the offsets of
+// splitIntoRuns calls pass with the size of each packet, and emit with a copy of
 // each run of delivered packets whose due times ascend and differ by at most
 // maxSpan. A run is due when its last packet is.
-func (b batch) findRuns(maxSpan time.Duration, pass passFunction, emit func(due time.Duration, start, end int)) {
+func (b batch) splitIntoRuns(maxSpan time.Duration, pass func(size int) (time.Duration, bool), emit func(time.Duration, *batch)) (runCount int) {
 	if maxSpan == maxBatchSpan && len(b.data) <= maxShortBatchCount*b.segmentSize {
 		maxSpan = maxShortBatchSpan
 	}
@@ -66,7 +50,8 @@ func (b batch) findRuns(maxSpan time.Duration, pass passFunction, emit func(due 
 	var firstDue, lastDue time.Duration
 	endRun := func(end int) {
 		if start < end {
-			emit(lastDue, start, end)
+			emit(lastDue, b.cloneRange(start, end))
+			runCount++
 		}
 		start = end
 	}
@@ -84,4 +69,5 @@ func (b batch) findRuns(maxSpan time.Duration, pass passFunction, emit func(due 
 		lastDue = due
 	}
 	endRun(len(b.data))
+	return runCount
 }

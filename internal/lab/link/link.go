@@ -6,8 +6,6 @@
 // never early. A link that sets a queue, a downlink or an access network limits
 // that error to maxBatchSpan. An idle Link has no running timer.
 //
-// A socket of WrapClientSocket applies the delays of its peers' links for them.
-//
 // Link, Filter and their sockets are safe for concurrent use.
 package link
 
@@ -47,9 +45,7 @@ type Link struct {
 	host    *netsim.Host
 	seeds   rand.PCG
 	batches netsim.Timeline[*batch]
-	// arrivals have yet to pass the downlink.
-	arrivals netsim.Timeline[*batch]
-	// queuedBytes is the size of batches and arrivals.
+	// queuedBytes is the size of batches.
 	queuedBytes int
 	timer       timer
 	// timerDue is the due time for which timer is running, or -1.
@@ -84,7 +80,6 @@ func NewForProcess(config netsim.Config, seed uint64) (link *Link, err error) {
 func (l *Link) GetCounters() (uplink, downlink netsim.Counters) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.passArrivals(time.Since(l.epoch))
 	return l.host.GetCounters()
 }
 
@@ -92,9 +87,7 @@ func (l *Link) GetCounters() (uplink, downlink netsim.Counters) {
 func (l *Link) GetQueueDelays() (uplink, downlink time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := time.Since(l.epoch)
-	l.passArrivals(now)
-	return l.host.GetQueueDelays(now)
+	return l.host.GetQueueDelays(time.Since(l.epoch))
 }
 
 // ForwardPacket passes a copy of an IP packet through the uplink of l and the
@@ -116,25 +109,16 @@ func (l *Link) ForwardPacket(packet []byte, from, to netip.Addr, destination *Li
 // sendBatch returns how often b.deliver will be called. It requires l.mutex.
 func (l *Link) sendBatch(from netip.Addr, b batch) (runCount int) {
 	now := time.Since(l.epoch)
-	return l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.sendPacket(now, size, from, b.peer) })
-}
-
-// sendPacket requires l.mutex.
-func (l *Link) sendPacket(now time.Duration, size int, from netip.Addr, to netip.AddrPort) (time.Duration, bool) {
-	return l.Impairer.impairPacket(l.host.Send(now, size, from, to))
+	return l.scheduleBatch(b, func(size int) (time.Duration, bool) {
+		return l.Impairer.impairPacket(l.host.Send(now, size, from, b.peer))
+	})
 }
 
 func (l *Link) receiveBatch(b batch) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := time.Since(l.epoch)
-	l.passArrivals(now)
-	l.passDownlink(b, now)
-}
-
-// passDownlink requires l.mutex.
-func (l *Link) passDownlink(b batch, arrivalTime time.Duration) {
-	l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Receive(arrivalTime, size) })
+	l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Receive(now, size) })
 }
 
 // maxQueuedBytes bounds the memory of a link that has no rate limit. It permits
@@ -142,7 +126,7 @@ func (l *Link) passDownlink(b batch, arrivalTime time.Duration) {
 const maxQueuedBytes = 128 << 20
 
 // scheduleBatch requires l.mutex.
-func (l *Link) scheduleBatch(b batch, pass passFunction) (runCount int) {
+func (l *Link) scheduleBatch(b batch, pass func(size int) (time.Duration, bool)) (runCount int) {
 	if l.queuedBytes >= maxQueuedBytes {
 		return 0
 	}
@@ -159,13 +143,6 @@ func (l *Link) scheduleBatch(b batch, pass passFunction) (runCount int) {
 // updateTimer requires l.mutex.
 func (l *Link) updateTimer() {
 	due, exists := l.batches.GetNextTime()
-	// Nothing leaves the downlink before the delay of the access network, so an arrival can wait that long.
-	if arrivalTime, hasArrival := l.arrivals.GetNextTime(); hasArrival {
-		if latest := arrivalTime + l.config.AccessRTT/2; !exists || latest < due {
-			due = latest
-			exists = true
-		}
-	}
 	if l.isDelivering || !exists || due == l.timerDue {
 		return
 	}
@@ -186,9 +163,7 @@ func (l *Link) deliverDue() {
 	}
 	l.isDelivering, l.timerDue = true, -1
 	for {
-		now := time.Since(l.epoch)
-		l.passArrivals(now)
-		next, isDue := l.batches.PopDue(now)
+		next, isDue := l.batches.PopDue(time.Since(l.epoch))
 		if !isDue {
 			break
 		}

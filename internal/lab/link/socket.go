@@ -25,25 +25,8 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 		return inner
 	case l.config.ShapesIngress():
 		return newDuplexSocket(newSendingSocket(inner, l))
-	}
-	return newSendingSocket(inner, l.selectSocketLink())
-}
-
-// WrapClientSocket is like WrapSocket, but the socket also delays what it receives, in place of the senders' links.
-// That is cheaper if one process has many such sockets, and each of their peers has its own.
-func (l *Link) WrapClientSocket(inner transport.Socket) transport.Socket {
-	if l.config == (netsim.Config{}) {
-		return inner
-	}
-	sending := newSendingSocket(inner, l.selectSocketLink())
-	sending.isOffering = true
-	return newDuplexSocket(sending)
-}
-
-// selectSocketLink returns l, or a copy for a new socket.
-func (l *Link) selectSocketLink() *Link {
-	if l.config.Uplink != 0 || l.config.ShapesIngress() {
-		return l
+	case l.config.Uplink != 0:
+		return newSendingSocket(inner, l)
 	}
 	// Without a rate limit the sockets share no state, and one sending
 	// goroutine for all of them would be a bandwidth limit of its own.
@@ -51,7 +34,7 @@ func (l *Link) selectSocketLink() *Link {
 	defer l.mutex.Unlock()
 	own := New(l.config, l.seeds.Uint64())
 	own.Impairer = l.Impairer
-	return own
+	return newSendingSocket(inner, own)
 }
 
 // sendingSocket passes only its writes through the link, so its reads cost nothing extra.
@@ -61,11 +44,8 @@ type sendingSocket struct {
 	address netip.Addr
 	// deliver is writeBatch, allocated once.
 	deliver func(*batch)
-	// isOffering adds an offer to each write.
-	isOffering bool
-	// link.mutex guards isClosed, and offers, which is nil until the first.
+	// isClosed is guarded by link.mutex.
 	isClosed bool
-	offers   *offerTable
 	// referenceCount is the number of queued batches, minus 1 after Close.
 	referenceCount atomic.Int64
 }
@@ -76,44 +56,19 @@ func newSendingSocket(inner transport.Socket, link *Link) *sendingSocket {
 	return s
 }
 
-func (s *sendingSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
-	if length, segmentSize, from, err = s.Socket.ReadSegments(buffer); err != nil {
-		return 0, 0, from, err
-	}
-	return s.removeOffer(buffer[:length], segmentSize, from), segmentSize, from, nil
-}
-
 func (s *sendingSocket) WriteSegments(data []byte, segmentSize int, to netip.AddrPort) error {
-	if segmentSize <= 0 || segmentSize > len(data) {
-		segmentSize = max(len(data), 1)
-	}
-	b := batch{data: data, segmentSize: segmentSize, peer: to, deliver: s.deliver}
-	b.overhead = netsim.GetUDPOverhead(to.Addr())
 	s.link.mutex.Lock()
 	defer s.link.mutex.Unlock()
-	switch {
-	case s.isClosed:
+	if s.isClosed {
 		return net.ErrClosed
-	case s.canDelayRemotely(b):
-		buffer := packetBuffers.Get().(*packetBuffer)
-		defer packetBuffers.Put(buffer)
-		if delayed := s.appendDelayed(buffer[:0], b); len(delayed) > 0 {
-			_ = s.Socket.WriteSegments(delayed, segmentSize+delayHeaderSize, to) // As in writeBatch.
-		}
-	default:
-		s.referenceCount.Add(int64(s.link.sendBatch(s.address, b)))
 	}
+	s.referenceCount.Add(int64(s.link.sendBatch(s.address, batch{data, segmentSize, to, netsim.GetUDPOverhead(to.Addr()), s.deliver, 0})))
 	return nil
 }
 
 func (s *sendingSocket) writeBatch(b *batch) {
-	data, segmentSize := b.data, b.segmentSize
-	// Between machines, the offer would be a packet of its own, and arrive in a separate read.
-	if s.isOffering && b.peer.Addr().IsLoopback() {
-		data, segmentSize = b.appendOffer()
-	}
 	// The writer has returned, so an error is equivalent to loss on the path.
-	_ = s.Socket.WriteSegments(data, segmentSize, b.peer)
+	_ = s.Socket.WriteSegments(b.data, b.segmentSize, b.peer)
 	_ = s.releaseReference()
 	b.free()
 }
@@ -147,10 +102,10 @@ func (s *sendingSocket) releaseReference() error {
 // receiveQueueLength corresponds to a kernel's socket buffer, in batches.
 const receiveQueueLength = 1024
 
-// packetBuffer holds the largest packet of segmentation or receive offload.
-type packetBuffer [1 << 16]byte
+// readBuffer holds the largest result of receive offload.
+type readBuffer [1 << 16]byte
 
-var packetBuffers = sync.Pool{New: func() any { return new(packetBuffer) }}
+var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 
 // duplexSocket also passes its reads through the link.
 type duplexSocket struct {
@@ -170,26 +125,15 @@ func newDuplexSocket(sending *sendingSocket) *duplexSocket {
 }
 
 func (s *duplexSocket) readContinuously() {
-	buffer, deliver := packetBuffers.Get().(*packetBuffer), s.enqueueBatch
-	defer packetBuffers.Put(buffer)
-	var order arrivalOrder
+	buffer, deliver := readBuffers.Get().(*readBuffer), s.enqueueBatch
+	defer readBuffers.Put(buffer)
 	for {
-		length, segmentSize, from, err := s.sendingSocket.ReadSegments(buffer[:])
+		length, segmentSize, from, err := s.Socket.ReadSegments(buffer[:])
 		if err != nil {
 			s.cancel(err)
 			return
 		}
-		b := batch{data: buffer[:length], segmentSize: segmentSize, peer: from, deliver: deliver}
-		b.overhead = netsim.GetUDPOverhead(from.Addr())
-		b.receiveDelay = s.Socket.GetReceiveDelay()
-		switch {
-		case s.isOffering && b.isDelayed():
-			s.link.receiveDelayed(b, &order)
-		case s.link.config.ShapesIngress():
-			s.link.receiveBatch(b)
-		default:
-			deliver(b.cloneRange(0, length))
-		}
+		s.link.receiveBatch(batch{buffer[:length], segmentSize, from, netsim.GetUDPOverhead(from.Addr()), deliver, s.Socket.GetReceiveDelay()})
 	}
 }
 

@@ -83,7 +83,7 @@ func (d *device) wrapSocket(socket transport.Socket) transport.Socket {
 		firewall.SetPartition(link.Partition{DropAll: true})
 		socket = firewall.WrapSocket(socket)
 	}
-	return d.Link.WrapClientSocket(socket)
+	return d.Link.WrapSocket(socket)
 }
 
 // deviceClient is a client on a device.
