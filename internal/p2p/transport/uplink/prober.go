@@ -39,7 +39,9 @@ func (p *prober) sendProbe(onSample func(delay time.Duration)) {
 		sentAt := time.Now()
 		call, err := p.endpoint.RequestTime(voter.contact, func(peerTime time.Time) {
 			p.mutex.Lock()
-			delay, isDecided := current.addVote(vote{voter, voter.measureDelay(sentAt, peerTime.Sub(p.epoch)-sentAt.Sub(p.epoch))})
+			measured := voter.measureDelay(sentAt, peerTime.Sub(p.epoch)-sentAt.Sub(p.epoch))
+			p.reflectors.observeDelay(measured)
+			delay, isDecided := current.addVote(vote{voter, measured})
 			p.mutex.Unlock()
 			if isDecided {
 				onSample(delay)

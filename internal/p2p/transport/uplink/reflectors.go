@@ -8,12 +8,14 @@ import (
 )
 
 const (
-	// reflectorCount peers are probed at once, so that two outvote one that lies or has a queue of its own.
+	// reflectorCount peers are in use, so that two outvote one that lies or has a queue of its own.
 	reflectorCount = 3
 	// A reflector is replaced when it has agreed with no other for maxDissentCount
 	// probes and for probeTimeout, which exceeds a round trip through a full queue.
 	maxDissentCount = 4
 	probeTimeout    = 2 * time.Second
+	// maxAnswerDelay exceeds an intercontinental round trip.
+	maxAnswerDelay = 400 * time.Millisecond
 	// A baseline rises by 1 part in driftDivisor of the elapsed time: twice the
 	// drift between two poor clocks. It also absorbs a longer route in the end.
 	driftDivisor = 5000
@@ -43,6 +45,9 @@ func (r *reflector) measureDelay(sentAt time.Time, offset time.Duration) time.Du
 // reflectorSet is the reflectors in use. The zero value has none.
 type reflectorSet struct {
 	members []*reflector
+	// clearCount votes have shown no queue since the last that did.
+	clearCount int
+	roundCount int
 }
 
 // startRound replaces useless reflectors from listCandidates, and returns the vote on one probe.
@@ -53,12 +58,30 @@ func (s *reflectorSet) startRound(now time.Time, listCandidates func() []wire.Co
 	if len(s.members) < reflectorCount {
 		s.addMembers(listCandidates())
 	}
-	for _, member := range s.members {
+	voters := slices.Clone(s.members)
+	s.roundCount++
+	// The third vote only breaks a tie, so the members take turns to be omitted while all agree that there is no queue.
+	isSilent := func(member *reflector) bool {
+		return member.dissentCount > 0 && now.Sub(member.dissentStart) >= maxAnswerDelay
+	}
+	if s.clearCount >= 2*reflectorCount && len(voters) == reflectorCount && !slices.ContainsFunc(voters, isSilent) {
+		omittedIndex := s.roundCount % reflectorCount
+		voters = slices.Delete(voters, omittedIndex, omittedIndex+1)
+	}
+	for _, member := range voters {
 		if member.dissentCount++; member.dissentCount == 1 {
 			member.dissentStart = now
 		}
 	}
-	return &round{voters: slices.Clone(s.members)}
+	return &round{voters: voters}
+}
+
+// observeDelay notes the delay of any vote.
+func (s *reflectorSet) observeDelay(delay time.Duration) {
+	s.clearCount++
+	if delay > delayThreshold {
+		s.clearCount = 0
+	}
 }
 
 // addMembers takes public peers if there are any, because a local one is not
