@@ -128,3 +128,46 @@ Questions that one machine cannot answer, written before the runs:
 2. At e161c7d, 0.7% of the fetches failed, nearly all on the 4 machines with the most steal. Does a 5 s measurement predict which machines those are?
 3. Witnesses caused the p99 of 1,491 ms. What do the slowest 1% wait for now, with tables of 940 peers and lookups of production's length?
 4. Which requests make up the background after the fault, and what do joining and publishing cost?
+
+All runs use [the scale test](../docs/scale-test.md) on virtual 8-core machines with an MTU of 1,500, whose cores also carry the tunnels between them. Each figure is one run.
+
+### One command on each host
+
+The old procedure had eight steps with file copies between them, and somebody stopped slow bridges by hand. The hosts now share a small coordinator with barriers, a queue of unsaved parts and the results.
+Polling the bridges' status pages needs no coordinator, but gives no agreed start time and no way to collect results. Both rehearsals and the first full run needed no manual step.
+
+### The first full run, at 5b8e1c75
+
+It precedes the client's state machine. [The table](where-the-time-goes.md#20000-nodes) has its figures.
+
+**A short measurement of speed does not find the starved machines.** The clients ran on the 120 hosts with the most key agreements in 5 s. The only host with failures after the warm-up had rank 43 of 160, and the next worst rank 6.
+Stolen time over the 12 minutes of publishing does predict them:
+
+| Rank by speed | Clients' p99; lag's p99, ms | Stolen during the load | Stolen during publishing; its rank of 160 |
+| --- | --- | --- | --- |
+| 43 | 6,204; 2,446 | 41% | 25%; 151 |
+| 6 | 2,260; 576 | 35% | 25%; 152 |
+| 118 | 1,817; 446 | 46% | 33%; 156 |
+| 25 | 1,747; 512 | 55% | 30%; 155 |
+| 35 | 1,248; 223 | 33% | 14%; 124 |
+| 103 | 1,199; 131 | 13% | 19%; 140 |
+| 29 | 1,153; 159 | 12% | 8%; 65 |
+| The median host | 532; 2 | 3% | 8% |
+
+So the clients now go to the 75% with the least stolen time since boot. Nodes stay on all hosts, and the slowest 1% still waited for the starved ones: 24% of them had a stalled holder.
+
+**A queue of block ranges made publishing slower,** 734 s against 661 with fixed ranges and manual help. It did remove the tail: the hosts finished within a second of each other.
+But a claim had 1,500 to 5,600 blocks for 20,000 nodes, so an offer carried 1 to 4 records, and each cost a connection, an fsync and a round of inventories.
+The second half of the time stored a fifth of the bytes, because old blocks are small and that fixed cost is all that they have. Nodes received 13.6 inventories a second.
+
+Bridges therefore claim parts of the ID space (`bridge --part`), so that a node gets full batches from one or two of them. On 2,500 nodes with 125,000 blocks:
+
+| Claims | Time | Core-seconds of nodes | Idle cores, of 160 | Offers; inventories, per node and second |
+| --- | --- | --- | --- | --- |
+| Block ranges, d4b003d | 214 s | 17,700 | 18 | 0.57; 4.7 |
+| Parts, 4aa22aee | 204 s | 12,700 | 40 | 0.29; 2.5 |
+
+The second build also has cheaper inventories, and its run includes filling the recent headers, which the first left until after it. A small mesh understates the gain, because its ranges already gave batches of 3 to 50.
+The last claims were bound by latency: one part of 900 records on 37 nodes took 17 to 29 s. So a bridge now has 6 parts instead of 8.
+
+The newest blocks go first. When they went last, nodes asked 3.6 times a second for slot blocks that nobody had, and still downloaded 46 kB/s of headers during the load.

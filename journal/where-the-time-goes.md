@@ -77,3 +77,26 @@ With 30% down, the machine was 27 to 29% in user mode, 15 to 16% in the system a
 - **Requests.** Per fetch of any client, nodes now receive 1.4 credits and 2 first-wave requests, but still 4 inventories and 4 liveness probes. Background work after the fault is the larger part.
 - **Upload.** Fills fell from 0.43 to 0.05 bytes per verified byte. A third of the fetches pass through a gateway, which sends them a second time, so 1.25 needs pages that fetch from holders.
 - **CPU** fell by an eighth. [The scheduler, system calls and the link emulator](cpu-per-fetch.md#productions-traffic) alone exceed the target.
+
+## 20,000 nodes
+
+The method is that of the first section, with [these changes](scale.md#with-leases-and-slots): 120 of the 160 machines run the clients, the load lasts 160 s with the fault at 50 s, and the rows cover every request that was sent.
+"Other" is the tunnels, the kernel outside processes, and the test's tools.
+
+### 5b8e1c75
+
+| Phase | Half; 90%; last | Limit | Nodes | Bridges or clients | Other | Disk | Stolen | Idle | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join | 12; 14; 22 s | 3 s | 745 | 0 | 164 | 1 | 202 | 163 | Lost 31 to 45% of their time to steal |
+| Publish | 728; 728; 729 s | 345 s | 545 | 168 | 214 | 9 | 147 | 195 | None: idle bridges repeat the last ranges |
+
+| Fetches | p50; p99 | Limit | Nodes | Clients | Other | Disk | Stolen | Idle | The slowest 1%: lag + lookup + transfer + hold |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| All up | 202; 791 | 170; 400 | 204 | 127 | 115 | 3 | 193 | 638 | 412 + 791 + 587 + 90, mostly on starved machines |
+| The first 30 s with 30% down | 232; 675 | The same | 307 | 129 | 156 | 3 | 186 | 498 | 21 + 442 + 412 + 6 |
+| All 110 s with 30% down | 232; 760 | The same | 308 | 132 | 135 | 3 | 196 | 503 | 77 + 524 + 486 + 15; 24% had a stalled holder |
+
+- Of 5.1 million requests, 83 failed, all before the fault. 60 were in the warm-up, and 22 of the others on one machine. None was wrong. The median machine's p99 was 532.
+- A fetch took 8.0 requests, and 10.3 + 4.4 ms of CPU with 30% down. The mean one spent 163 ms in its lookup and 76 in its transfer.
+- At the fault every piece had at least 4 live copies, and 130 s later at least 8. The fullest disk was at 98.9% of its cap. No count of crashes was taken.
+- A round of the monitor took 24 s. A plain audit with 30% down checked 600 blocks/s for 45 s, then 160, and was stopped at 70 s.

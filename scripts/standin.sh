@@ -26,8 +26,8 @@ readonly coordinator_port=8500 entry_port=8600 first_signer_port=8700 signer_cou
 readonly fast_percent=75
 # The newest blocks are published first, so that nodes have their recent headers and slots when a load starts.
 readonly newest_block_count=8192
-# Bridges claim parts of the ID space. The last ones take about an eighth of the publishing time.
-readonly parts_per_bridge=8 max_bridge_failures=3
+# Bridges claim parts of the ID space. The last ones take about a sixth of the publishing time.
+readonly parts_per_bridge=6 max_bridge_failures=3
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
 readonly node_niceness=10
 

@@ -78,10 +78,6 @@ func TestMonitorNamesLostRangesUntilTheyAreRepublished(t *testing.T) {
 		t.Fatalf("got %+v, expected the loss of block %d", report, lostNumber)
 	}
 	report = waitForMonitorStatus(t, watcher, "lost")
-	first, _, err := units.ParseBlockRange(report.LostRanges[0])
-	requireNoError(t, err)
-	_, last, err := units.ParseBlockRange(report.LostRanges[len(report.LostRanges)-1])
-	requireNoError(t, err)
 	t.Run("page", func(t *testing.T) {
 		page := harness.StartArgv(t, testfixture.FindProgram(t, "chromium"), "--headless", "--no-sandbox", "--dump-dom",
 			"--user-data-dir="+filepath.Join(t.TempDir(), "profile"), "http://"+watcher.Address).Wait(t).Stdout
@@ -94,8 +90,7 @@ func TestMonitorNamesLostRangesUntilTheyAreRepublished(t *testing.T) {
 	})
 
 	// The bridge places the blocks also while it lacks the quorum to call them saved.
-	named := units.BlockRange{First: first, Last: last}
-	harness.Start(t, "bridge", "--network", mesh.NetworkFile, "--range", named.String())
+	harness.Start(t, "bridge", "--network", mesh.NetworkFile, "--range", strings.Join(report.LostRanges, ","))
 	harness.WaitUntil(t, "the loss clears", func() bool {
 		err := devnet.FetchStatus(t.Context(), watcher.StatusURL(), &report)
 		return err == nil && report.MinCopies != nil && len(report.LostRanges) == 0

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"time"
 
@@ -14,11 +13,11 @@ import (
 )
 
 const (
-	// A bridge offers maxRepublishGap stored blocks in about the time that it needs to start.
-	maxRepublishGap = 1024
 	// A bridge waits indefinitely for a full mesh. These admit its start, and 18 copies of 67 kB at 20 Mbit/s.
 	republishStartTimeout = 2 * time.Minute
 	republishBlockTimeout = 500 * time.Millisecond
+	// republishSkipTimeout admits reading the header of each block between the ranges.
+	republishSkipTimeout = time.Millisecond
 )
 
 // deletionFlags are the flags of "audit" that say what --for-deletion does about short blocks, and what it stores.
@@ -84,22 +83,14 @@ func (f *deletionFlags) completeRequest(
 	return err
 }
 
-// republishRanges runs one bridge for each group of the ascending ranges that lie close together.
+// republishRanges runs a bridge for the ascending ranges.
 func republishRanges(ctx context.Context, config bridge.Config, ranges []units.BlockRange) error {
-	for index := 0; index < len(ranges); {
-		blocks := ranges[index]
-		for index++; index < len(ranges) && ranges[index].First-blocks.Last <= maxRepublishGap; index++ {
-			blocks.Last = ranges[index].Last
-		}
-		config.First = blocks.First
-		config.Last = blocks.Last
-		timeout := republishStartTimeout + time.Duration(blocks.Last-blocks.First)*republishBlockTimeout
-		bridgeContext, cancel := context.WithTimeout(ctx, timeout)
-		err := bridge.Run(bridgeContext, config)
-		cancel()
-		if err != nil {
-			return fmt.Errorf("blocks %v: %w", blocks, err)
-		}
+	config.SetRanges(ranges)
+	timeout := republishStartTimeout + time.Duration(config.Last-config.First)*republishSkipTimeout
+	for _, blocks := range ranges {
+		timeout += time.Duration(blocks.Last-blocks.First+1) * republishBlockTimeout
 	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return bridge.Run(ctx, config)
 }

@@ -29,8 +29,8 @@ needs --expected-nodes.`,
 	}
 	config := bridge.Config{Logger: addLogFlag(command)}
 	networkFlag, sourceFlags := AddNetworkFlag(command), AddSourceFlags(command)
-	blocks := units.BlockRange{Last: units.NoLastBlock}
-	command.Flags().Var(&blocks, "range", "inclusive range of blocks to publish; A- follows the source from block A")
+	ranges := units.RangeList{{Last: units.NoLastBlock}}
+	command.Flags().Var(&ranges, "range", "inclusive range of blocks to publish, or several with commas; A- follows the source from block A")
 	command.Flags().Var(&config.Part, "part", "publish only part I, or parts I-J, of N equal parts of the ID space, counted from 0")
 	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "directory of the bridge's cursor")
 	addExpectedNodesFlag(command, &config.ExpectedNodeCount)
@@ -47,7 +47,7 @@ needs --expected-nodes.`,
 			return err
 		}
 		defer config.Source.Close()
-		config.First, config.Last = blocks.First, blocks.Last
+		config.SetRanges(ranges)
 		config.Progress, config.WrapSocket = command.ErrOrStderr(), hooks.WrapSocket
 		return bridge.Run(command.Context(), config)
 	}

@@ -16,7 +16,7 @@
 //
 // Beside the files of package chain, the data directory has one cursor for each
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
-// With a part, the name is cursor-FIRST-LAST-part-I-J-of-N.json.
+// A Selection adds -ranges-DIGEST and -part-I-J-of-N to that name.
 // The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
 // Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
 // Each file also has "crc32", the checksum of its other fields as compact JSON with sorted keys.
@@ -60,8 +60,7 @@ type Config struct {
 	// First and Last are the inclusive range to publish. If Last is
 	// math.MaxUint64, the bridge follows the source.
 	First, Last uint64
-	// Part restricts the bridge to the blocks and tiles of the range whose IDs it contains.
-	Part units.Part
+	Selection
 	// ExpectedNodeCount, unless it is 0, replaces the size of the mesh that the
 	// bridge and the nodes remember. It ends StateCutOff after a lasting loss.
 	ExpectedNodeCount int
@@ -149,7 +148,7 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		return nil, err
 	}
 	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
-	if b.cursor, err = loadCursor(directory, b.getRange(), b.Part); errors.Is(err, errChecksum) {
+	if b.cursor, err = loadCursor(directory, b.getRange(), b.Selection); errors.Is(err, errChecksum) {
 		b.Logger.Warn("the cursor is corrupt, publishing the range again", "path", b.cursor.path)
 		err = nil
 	}

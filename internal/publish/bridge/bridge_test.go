@@ -272,7 +272,7 @@ func TestLoadCursorRefusesInvalidFiles(t *testing.T) {
 		if err := os.WriteFile(filepath.Join(directory, "cursor-10-20.json"), []byte(document), 0o600); err != nil {
 			t.Fatal(err)
 		}
-		if _, err := loadCursor(directory, units.BlockRange{First: 10, Last: 20}, units.Part{}); err == nil {
+		if _, err := loadCursor(directory, units.BlockRange{First: 10, Last: 20}, Selection{}); err == nil {
 			t.Errorf("cursor %q was accepted", document)
 		}
 	}

@@ -20,7 +20,7 @@ type cursorDocument struct {
 }
 
 // cursorFile stores the first block of a range that is not known to be saved.
-// Each range and part has its own file, so republishing one range neither skips blocks
+// Each range and selection has its own file, so republishing one range neither skips blocks
 // nor moves the cursor of another.
 type cursorFile struct {
 	path      string
@@ -28,12 +28,8 @@ type cursorFile struct {
 }
 
 // loadCursor returns a cursor at the start of blocks if the file is missing, and also with an error.
-func loadCursor(directory string, blocks units.BlockRange, part units.Part) (*cursorFile, error) {
-	name := fmt.Sprintf("cursor-%v", blocks)
-	if part.Count > 0 {
-		name += fmt.Sprintf("-part-%d-%d-of-%d", part.First, part.Last, part.Count)
-	}
-	path := filepath.Join(directory, name+".json")
+func loadCursor(directory string, blocks units.BlockRange, selection Selection) (*cursorFile, error) {
+	path := filepath.Join(directory, fmt.Sprintf("cursor-%v%s.json", blocks, selection.formatName()))
 	var document cursorDocument
 	exists, err := readDocument(path, &document, &document.Version)
 	if !exists {

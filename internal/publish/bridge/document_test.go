@@ -12,7 +12,7 @@ import (
 func TestFlippedBitNeverMovesTheCursor(t *testing.T) {
 	const nextBlock = 220
 	directory, blocks := t.TempDir(), units.BlockRange{Last: units.NoLastBlock}
-	cursor, _ := loadCursor(directory, blocks, units.Part{})
+	cursor, _ := loadCursor(directory, blocks, Selection{})
 	saveErr := cursor.saveNextBlock(nextBlock)
 	stored, err := os.ReadFile(cursor.path)
 	if err := errors.Join(saveErr, err); err != nil {
@@ -22,7 +22,7 @@ func TestFlippedBitNeverMovesTheCursor(t *testing.T) {
 		if err := os.WriteFile(cursor.path, data, 0o600); err != nil {
 			t.Fatal(err)
 		}
-		return loadCursor(directory, blocks, units.Part{})
+		return loadCursor(directory, blocks, Selection{})
 	}
 	for _, valid := range []string{string(stored), `{"version":1,"next_block":220}`} {
 		if loaded, err := loadContent([]byte(valid)); err != nil || loaded.nextBlock != nextBlock {

@@ -44,10 +44,14 @@ type descriptor struct {
 	tile *fullTile
 }
 
-// describeClaims finishes, and omits, the claims whose tile is not available, and those outside f.Part.
+// describeClaims finishes, and omits, the claims whose tile is not available, and those outside f.Selection.
 func (f *feeder) describeClaims(ctx context.Context, claims []*claim) ([]descriptor, error) {
 	descriptors, tiles := make([]descriptor, 0, len(claims)), map[uint64]*fullTile{}
 	for _, claimed := range claims {
+		if !f.containsKey(claimed.recordKey) {
+			f.tracker.skipClaim(claimed)
+			continue
+		}
 		described := descriptor{claim: claimed, blockHash: claimed.hash}
 		if claimed.hash == (ledger.Hash{}) {
 			index := claimed.getFirstBlock() / commitment.TileSize
@@ -68,8 +72,7 @@ func (f *feeder) describeClaims(ctx context.Context, claims []*claim) ([]descrip
 			described.position = content.TileID(claimed.number).Position()
 		}
 		if !f.Part.Contains(described.position) {
-			f.tracker.markSaved(claimed)
-			f.tracker.finishClaim(claimed)
+			f.tracker.skipClaim(claimed)
 			continue
 		}
 		descriptors = append(descriptors, described)

@@ -41,8 +41,8 @@ type Status struct {
 	State string
 	// SavedCount and CommittedCount count the blocks of the bridge's range.
 	SavedCount, CommittedCount uint64
-	// Part is set if the bridge publishes only a part. SavedCount then includes the blocks that it has skipped.
-	Part string `json:",omitempty"`
+	// IsPartial is set if the bridge has a Selection. SavedCount then includes the blocks that it has skipped.
+	IsPartial bool `json:",omitzero"`
 	// InFlightCount is the blocks and tiles that are being read or sent, saved or not.
 	InFlightCount int
 	// UnindexedCount is the recent blocks whose runs the signers have yet to sign.
@@ -65,7 +65,7 @@ func newWarningLimiter() *rate.Sometimes {
 func (b *bridge) getStatus() Status {
 	status := b.tracker.getStatus()
 	status.Lease = signer.NewLeaseStatus(b.signers.GetPolicy().Lease, time.Now())
-	status.Part = b.Part.String()
+	status.IsPartial = b.Part.Count > 0 || len(b.ranges) > 0
 	status.UnindexedCount = b.countUnsignedRuns()
 	current, isCrawled := b.membership.getValue()
 	status.NodeCount, status.ReachedNodeCount, status.KnownNodeCount = len(current.nodes), current.poll.CountReached(), current.rule.knownCount
@@ -115,8 +115,8 @@ func (b *bridge) reportProgress(ctx context.Context) error {
 
 func formatSavedCount(status Status) string {
 	text := fmt.Sprintf("%d of %d blocks saved", status.SavedCount, status.CommittedCount)
-	if status.Part != "" {
-		text += " or outside part " + status.Part
+	if status.IsPartial {
+		text += " or not selected"
 	}
 	return text
 }

@@ -45,7 +45,7 @@ type claim struct {
 //
 // Invariant: every block of the range below the cursor is final and saved, and
 // so is its tile if the tile was full when the cursor passed the block.
-// A record outside the bridge's part counts as saved.
+// A record outside the bridge's Selection counts as saved.
 type tracker struct {
 	blocks units.BlockRange
 	state  observable[*commitment.State]

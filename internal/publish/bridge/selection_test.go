@@ -1,9 +1,11 @@
 package bridge
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 )
@@ -45,5 +47,27 @@ func TestCursorOfAPartAppliesToNoOtherPart(t *testing.T) {
 		f.config.Part = units.Part{}
 		f.publishRange(time.Minute)
 		f.checkCopies(400, 16)
+	})
+}
+
+func TestSeveralRangesPublishOnlyTheirBlocksAndTiles(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 1000})
+		f.config.Source = faultySource{f.source, 300, failRead}
+		ranges := units.RangeList{{First: 5, Last: 5}, {First: 600, Last: 602}, {First: 990, Last: 990}}
+		f.config.SetRanges(ranges)
+		f.publishRange(time.Minute)
+		for number := range uint64(1000) {
+			if slices.Contains([]uint64{5, 600, 601, 602, 990}, number) {
+				f.checkRecord(f.getBlockID(number), 16)
+			} else if ranks := f.listHolderRanks(f.getBlockID(number)); len(ranks) > 0 {
+				t.Errorf("block %d has the holders %v, expected none", number, ranks)
+			}
+		}
+		f.checkRecord(content.TileID(0), 16)
+		f.checkRecord(content.TileID(2), 16)
+		if name := (Selection{ranges: ranges[1:]}).formatName(); name == "" || name == f.config.formatName() {
+			t.Errorf("two lists of ranges share the cursor name %q", name)
+		}
 	})
 }
