@@ -47,3 +47,12 @@ They also downloaded what their source had, and could not resume.
 | `TestAuditCountsCopies`, "15 to delete" fails | "11 to delete" fails, and "12 to delete" passes |
 | `TestDeletionAuditCountsOnlyCopiesThatSurviveChosenIDs`: 12 honest and 4 chosen holders fail | They still count as 12, which now passes. 11 honest and 5 chosen holders fail |
 | `TestMultiHostDeployment`: a first refresh lets the audit run | Only with `--expected-nodes` ([F343](bugs/f343-first-refresh.md)) |
+
+### The manual, with a real geth
+
+A geth with 98,501 blocks, and 24 nodes in as many public subnets of a network namespace, of which one was replaced every 30 s. No step was a rehearsal.
+The audit of 0-8447 failed for 148 unpublished blocks and called 0-8191 safe, `export` named the same gap, and `--republish` passed in 17 s. `geth prune-history` took the printed value.
+A new audit of the pruned node passed from the mesh's bytes, and `import-history` restored the export.
+
+One step failed. After the lease had expired, blocks outside the state's 32 recent tiles were unchecked, because a client refuses any tile without the signers. The fake mesh had hidden that.
+The audit now fetches such tiles as a node does, and compares them with the state: `TestAuditFetchesOldTilesUnderExpiredLease`.
