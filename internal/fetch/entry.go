@@ -96,7 +96,7 @@ func (o *entryOperation) startQuery(ctx context.Context) {
 	query.MaxHandshakeTimeout = control.MaxQuorumTimeout
 	query.Accept = o.acceptResponse
 	query.Budget = &o.fetcher.Budget
-	query.Account = &d.machine.Account
+	query.Account = d.machine.GetAccount(o.goal)
 	o.query = o.entries.StartQuery(ctx, query, d.wake)
 }
 

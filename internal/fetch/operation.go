@@ -55,8 +55,9 @@ func newOperation(d *driver, search control.StartSearch) *operation {
 	config := lookup.Config{
 		Key: search.Key, Purpose: o.request.Purpose, Seeds: o.request.Seeds, MaxRounds: o.request.MaxRounds,
 		HasCurrentCheckpoint: o.request.HasCurrentCheckpoint, NeedsQuorum: search.NeedsQuorum,
-		Directory: f.Directory, Memory: &f.Memory, Account: &d.machine.Account, BlockCountHint: f.BlockCountHint,
+		Directory: f.Directory, Memory: &f.Memory, BlockCountHint: f.BlockCountHint,
 		ReadWallClock: f.Now, IsExcluded: o.isExcluded, NumberHint: o.request.NumberHint,
+		Account: d.machine.GetAccount(search.Goal),
 		GetDeadline: func() time.Time {
 			deadline, _ := d.ctx.Deadline()
 			return timing.GetEarlier(deadline, d.machine.GetDeadline())

@@ -225,7 +225,8 @@ func (m *Machine) seekQuorum(now time.Time, held *hold, lacksLease bool) time.Ti
 	}
 	// The nodes that answer may all hide a higher lease.
 	m.resolveSeeds(now)
-	if lacksLease && m.hasRoute(RouteEntries) && !m.isRunning(EntryLeases) && m.payForFallback() && m.claimTrial() {
+	if lacksLease && m.hasRoute(RouteEntries) && !m.isRunning(EntryLeases) &&
+		m.payForFallback(GoalLeases) && m.claimTrial() {
 		m.startQuorumSearch(now, held, EntryLeases)
 	}
 	return time.Time{}

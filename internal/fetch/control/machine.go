@@ -84,10 +84,8 @@ type Link interface {
 
 // Machine is one fetch in progress. It is not safe for concurrent use.
 type Machine struct {
-	// Account limits the extra requests of all searches.
-	Account retry.Account
-
-	config Config
+	config  Config
+	account retry.Account
 	// lease is that of the current step, or zero.
 	lease    Lease
 	deadline deadline
@@ -153,6 +151,15 @@ func (m *Machine) Step(now time.Time, event Event) (actions []Action, deadline t
 		m.finish(Outcome{Err: m.explainAbort(event.Err)})
 	}
 	return m.actions, deadline
+}
+
+// GetAccount returns the account that limits the extra requests of a search for goal, beside the client's budget. One
+// for a quorum has none, because a forger could otherwise use up its tokens with false referrals beforehand.
+func (m *Machine) GetAccount(goal Goal) *retry.Account {
+	if goal != GoalPiece {
+		return nil
+	}
+	return &m.account
 }
 
 func (m *Machine) followsLeases() bool { return m.config.GetLease != nil }

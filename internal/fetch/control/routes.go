@@ -212,7 +212,7 @@ func (m *Machine) adjustRoutes(now time.Time) {
 	case isUDPLive && !hasPayload && m.lease.isExpired() && !now.Before(seedTime.Add(r.fallbackBackoff)):
 		// The nodes that answer may all hide the renewal.
 		m.resolveSeeds(now)
-		if m.hasRoute(RouteEntries) && m.payForFallback() && m.claimTrial() {
+		if m.hasRoute(RouteEntries) && m.payForFallback(GoalLeases) && m.claimTrial() {
 			m.startPieceSearch(now, RouteEntries)
 		}
 	case isUDPLive:
@@ -254,7 +254,7 @@ func (m *Machine) isFallbackDue(now time.Time) bool {
 	if now.Before(m.getFallbackTime().Add(r.fallbackBackoff)) {
 		return false
 	}
-	return m.payForFallback() && (!m.hasRoute(RouteEntries) || m.claimTrial())
+	return m.payForFallback(GoalPiece) && (!m.hasRoute(RouteEntries) || m.claimTrial())
 }
 
 func (m *Machine) getFallbackTime() time.Time {
@@ -269,13 +269,13 @@ func (m *Machine) getFallbackTime() time.Time {
 
 // payForFallback takes the tokens of an entry node's lookup. Without tokens, it returns false once, and sets a
 // backoff.
-func (m *Machine) payForFallback() bool {
+func (m *Machine) payForFallback(goal Goal) bool {
 	r := &m.attempt.routes
 	if r.isFallbackPaid {
 		return true
 	}
 	r.isFallbackPaid = true
-	allowance := retry.Allowance{Budget: &m.config.Memory.Budget, Account: &m.Account}
+	allowance := retry.Allowance{Budget: &m.config.Memory.Budget, Account: m.GetAccount(goal)}
 	if allowance.TakeTokens(fallbackTokens, fallbackTokens) == 0 {
 		r.fallbackBackoff = allowance.StartBackoff(stallDelay)
 	}

@@ -16,7 +16,7 @@ import (
 const (
 	// MaxFetchTokens is the most that one search of a fetch draws. A token pays for one request to one node.
 	MaxFetchTokens = 9
-	// maxAccountTokens is the most that all searches of a fetch draw together: enough for one on each route.
+	// maxAccountTokens is the most that all searches for one piece draw together: enough for one on each route.
 	maxAccountTokens = 2 * MaxFetchTokens
 	// budgetCapacity covers the concurrent fetches of a wallet when a third of its contacts vanish.
 	budgetCapacity = 8 * MaxFetchTokens
@@ -49,13 +49,13 @@ func (b *Budget) takeTokens(maxCount int) int {
 	return count
 }
 
-// Account counts the tokens of all searches of one fetch. The zero value is ready to use.
+// Account counts the tokens of all searches for one piece. The zero value is ready to use.
 type Account struct{ drawnCount int }
 
 // Allowance is the tokens and the backoff of one search. Create it with Budget set. It is not safe for concurrent use.
 type Allowance struct {
 	Budget *Budget
-	// Account is nil if the search is the only one of its fetch.
+	// Account is nil if the search shares no limit with others.
 	Account *Account
 	// ReservedTokens of MaxFetchTokens are not drawn.
 	ReservedTokens int

@@ -50,3 +50,16 @@ func TestBackoffDoublesUpToItsLimit(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchesOfOneAccountShareItsLimit(t *testing.T) {
+	var budget Budget
+	var account Account
+	count := 0
+	for range 5 {
+		allowance := Allowance{Budget: &budget, Account: &account}
+		count += allowance.TakeTokens(1, MaxFetchTokens)
+	}
+	if count != maxAccountTokens {
+		t.Errorf("5 searches got %d tokens, expected %d", count, maxAccountTokens)
+	}
+}
