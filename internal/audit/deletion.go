@@ -27,10 +27,6 @@ const (
 	MaxVerdictLifetime = 7 * 24 * time.Hour
 	// firstRecheckDelay doubles with each recheck, because repair acts at once below DeletionCopies.
 	firstRecheckDelay = 5 * time.Second
-	// A verdict that is older than confirmationAge, or that an earlier run has stored, needs a fresh sample.
-	confirmationAge = time.Minute
-	// That sample has one block for each node, which is 16 for each set of holders, and at least minSampleSize.
-	minSampleSize = 1024
 )
 
 // errCutOff ends the windows of a deletion audit, whose result can no longer change.
@@ -42,13 +38,11 @@ type deletionScan struct {
 	store *verdictStore
 	// verdicts cover the committed part of the range, one for each epoch, in ascending order.
 	verdicts []*verdict
-	// isResumed means that some of verdicts come from store.
-	isResumed bool
 }
 
 func (s *scan) checkForDeletion(ctx context.Context) error {
-	s.readBlock = s.newSourceReader()
 	d := &deletionScan{scan: s, store: s.openVerdictStore()}
+	d.readBlock = d.newSourceReader()
 	if err := d.loadVerdicts(ctx); err != nil {
 		return err
 	}
@@ -75,7 +69,7 @@ func (d *deletionScan) runPasses(ctx context.Context) (isConfirmed bool, err err
 			return false, err
 		}
 		passed := d.listPassedPrefix()
-		if len(passed) == 0 || !d.isResumed && !slices.ContainsFunc(passed, (*verdict).needsConfirmation) {
+		if !slices.ContainsFunc(passed, (*verdict).needsConfirmation) {
 			return true, nil
 		}
 		isContradicted, err := d.checkSample(ctx, passed)
@@ -83,7 +77,6 @@ func (d *deletionScan) runPasses(ctx context.Context) (isConfirmed bool, err err
 			return err == nil && len(d.listPassedPrefix()) == len(passed), err
 		}
 		d.printProgress("the sample has blocks with too few copies, so all verdicts are discarded")
-		d.isResumed = false
 		for _, discarded := range d.verdicts {
 			discarded.clearOutcomes()
 			if err := d.store.removeVerdict(discarded); err != nil {
@@ -96,7 +89,7 @@ func (d *deletionScan) runPasses(ctx context.Context) (isConfirmed bool, err err
 
 // completeVerdicts checks all records that have not passed, and gives those that are short a chance to recover.
 func (d *deletionScan) completeVerdicts(ctx context.Context) error {
-	if err := d.checkRecords(ctx, d.verdicts, d.isOpen, d.store); err != nil {
+	if err := d.checkRecords(ctx, d.verdicts, d.isOpen); err != nil {
 		return err
 	}
 	if failing := d.listRepublishableRanges(); d.request.Republish != nil && len(failing) > 0 {
@@ -107,11 +100,11 @@ func (d *deletionScan) completeVerdicts(ctx context.Context) error {
 		if err := d.refreshCensus(ctx); err != nil {
 			return err
 		}
-		if err := d.checkRecords(ctx, d.verdicts, d.isOpen, d.store); err != nil {
+		if err := d.checkRecords(ctx, d.verdicts, d.isOpen); err != nil {
 			return err
 		}
 	}
-	return d.awaitRepair(ctx, d.verdicts, d.store)
+	return d.awaitRepair(ctx, d.verdicts)
 }
 
 func (d *deletionScan) isOpen(found outcome) bool { return !found.isPassed(d.tally.RequiredCopies) }
@@ -125,7 +118,7 @@ func (d *deletionScan) isRepairable(found outcome) bool {
 }
 
 // awaitRepair checks the repairable records again until none is left, or for Request.RepairTimeout.
-func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict, store *verdictStore) error {
+func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict) error {
 	deadline := time.Now().Add(d.request.RepairTimeout)
 	for delay := firstRecheckDelay; time.Now().Before(deadline); delay *= 2 {
 		shortCount := countNumbers(verdicts, d.isRepairable)
@@ -141,7 +134,7 @@ func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict, sto
 		if err := d.refreshCensus(ctx); err != nil {
 			return err
 		}
-		if err := d.checkRecords(ctx, verdicts, d.isRepairable, store); err != nil {
+		if err := d.checkRecords(ctx, verdicts, d.isRepairable); err != nil {
 			return err
 		}
 	}
@@ -150,9 +143,7 @@ func (d *deletionScan) awaitRepair(ctx context.Context, verdicts []*verdict, sto
 
 // checkRecords replaces the outcomes that isSelected accepts. It saves each verdict once a quorum has followed
 // its challenges.
-func (d *deletionScan) checkRecords(
-	ctx context.Context, verdicts []*verdict, isSelected func(outcome) bool, store *verdictStore,
-) error {
+func (d *deletionScan) checkRecords(ctx context.Context, verdicts []*verdict, isSelected func(outcome) bool) error {
 	windowSize := d.getWindowSize()
 	windows := func(yield func([]uint64) bool) {
 		var numbers []uint64
@@ -175,7 +166,7 @@ func (d *deletionScan) checkRecords(
 			return errCutOff
 		}
 		for _, saved := range changed {
-			if err := store.saveVerdict(saved); err != nil {
+			if err := d.store.saveVerdict(saved); err != nil {
 				d.printProgress("warning: the audit cannot resume from this epoch: %v", err)
 			}
 		}
@@ -183,20 +174,17 @@ func (d *deletionScan) checkRecords(
 	})
 }
 
-// checkSample checks random blocks of the passed verdicts again. The blocks of an ID region
-// share their holders, so the loss of a region shows in any sample that covers it.
+// checkSample checks random blocks of the passed verdicts again. Their outcomes are stored, so that
+// a later run, whose sample is another, cannot pass a block that this one has found short.
 func (d *deletionScan) checkSample(ctx context.Context, passed []*verdict) (isContradicted bool, err error) {
 	first, last := passed[0].First, passed[len(passed)-1].Last
-	sampleSize := max(minSampleSize, d.nodeCount)
 	d.printProgress("confirming the verdicts for blocks %d-%d with a sample", first, last)
-	for numbers := range selectWindows(first, last+1, sampleSize, sampleSize) {
-		for _, number := range numbers {
-			*findVerdict(passed, number).getBlockOutcome(number) = 0
-		}
+	for _, number := range selectSample(passed, d.nodeCount) {
+		*findVerdict(passed, number).getBlockOutcome(number) = 0
 	}
 	// The last hash shows that the mesh still has the chain of all verdicts.
 	*passed[len(passed)-1].getBlockOutcome(last) = 0
-	if err := d.checkRecords(ctx, passed, d.isOpen, nil); err != nil {
+	if err := d.checkRecords(ctx, passed, d.isOpen); err != nil {
 		return false, err
 	}
 	isUnsaved := func(found outcome) bool {
@@ -205,7 +193,7 @@ func (d *deletionScan) checkSample(ctx context.Context, passed []*verdict) (isCo
 	if countNumbers(passed, isUnsaved) > 0 {
 		return true, nil
 	}
-	if err := d.awaitRepair(ctx, passed, nil); err != nil {
+	if err := d.awaitRepair(ctx, passed); err != nil {
 		return false, err
 	}
 	return countNumbers(passed, func(found outcome) bool { return found.isFailing(d.tally.RequiredCopies) }) > 0, nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 
 	"golang.org/x/sync/semaphore"
 
@@ -88,24 +87,23 @@ func (s *scan) compareHash(block *subject, sourceHash ledger.Hash) error {
 
 // newSourceReader returns a reader that uses the mesh only for a random share
 // of the blocks, and for those that the source has pruned or cannot verify.
-func (s *scan) newSourceReader() blockReader {
-	meshRemainder := rand.Uint64N(meshReadDivisor)
+func (d *deletionScan) newSourceReader() blockReader {
 	slots := semaphore.NewWeighted(sourceConcurrency)
 	return func(ctx context.Context, block *subject) (record.Canonical, error) {
-		if block.id.Position()%meshReadDivisor == meshRemainder {
-			return s.fetchCanonical(ctx, block)
+		if block.id.Position()%meshReadDivisor == findVerdict(d.verdicts, block.number).MeshRemainder {
+			return d.fetchCanonical(ctx, block)
 		}
 		if err := slots.Acquire(ctx, 1); err != nil {
 			return nil, err
 		}
-		read, err := s.request.Source.ReadBlock(ctx, block.number)
+		read, err := d.request.Source.ReadBlock(ctx, block.number)
 		slots.Release(1)
 		switch {
 		case errors.Is(err, source.ErrTransient) || ctx.Err() != nil:
 			return nil, fmt.Errorf("read block %d from the source: %w", block.number, errors.Join(err, ctx.Err()))
 		case err != nil:
-			return s.fetchCanonical(ctx, block)
+			return d.fetchCanonical(ctx, block)
 		}
-		return record.GetCanonicalBlock(read), s.compareHash(block, ledger.HashHeader(read.Header))
+		return record.GetCanonicalBlock(read), d.compareHash(block, ledger.HashHeader(read.Header))
 	}
 }

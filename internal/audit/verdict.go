@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,17 +23,23 @@ type verdict struct {
 	Blocks    []outcome     `json:"blocks"`
 	// Tiles has an entry for each full tile, from that of block First on.
 	Tiles []outcome `json:"tiles"`
+	// MeshRemainder selects the blocks that are read from the mesh. A later run must not select
+	// others, or it would pass from the source's bytes a block that the mesh has failed to serve.
+	MeshRemainder uint64 `json:"mesh_remainder"`
+	// isResumed means that an earlier run has stored the verdict.
+	isResumed bool
 }
 
 func newVerdict(first, last, fullTileCount uint64, lifetime time.Duration) *verdict {
 	firstTile := first / commitment.TileSize
 	endTile := max(min(last/commitment.TileSize+1, fullTileCount), firstTile)
 	return &verdict{
-		First:    first,
-		Last:     last,
-		Lifetime: lifetime,
-		Blocks:   make([]outcome, last-first+1),
-		Tiles:    make([]outcome, endTile-firstTile),
+		First:         first,
+		Last:          last,
+		Lifetime:      lifetime,
+		Blocks:        make([]outcome, last-first+1),
+		Tiles:         make([]outcome, endTile-firstTile),
+		MeshRemainder: rand.Uint64N(meshReadDivisor),
 	}
 }
 
@@ -54,12 +61,11 @@ func (v *verdict) isValidAt(now time.Time) bool {
 	return !now.Before(v.StartTime) && now.Before(v.getExpiryTime())
 }
 
-func (v *verdict) needsConfirmation() bool { return time.Since(v.StartTime) > confirmationAge }
-
 func (v *verdict) clearOutcomes() {
 	clear(v.Blocks)
 	clear(v.Tiles)
 	v.StartTime = time.Time{}
+	v.isResumed = false
 }
 
 // listNumbers returns the ascending numbers of the blocks whose outcome isSelected accepts.

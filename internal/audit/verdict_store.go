@@ -20,7 +20,7 @@ import (
 
 const (
 	// verdictFormat must change with the file's layout, and with any condition of a deletion audit.
-	verdictFormat    = 1
+	verdictFormat    = 2
 	verdictExtension = ".verdict"
 )
 
@@ -101,7 +101,7 @@ func (s *verdictStore) readVerdict(empty *verdict) *verdict {
 	}
 	data, _ := os.ReadFile(s.getPath(empty))
 	line, _, _ := bytes.Cut(data, []byte("\n"))
-	stored := new(verdict)
+	stored := &verdict{isResumed: true}
 	if !bytes.Equal(data, s.appendChecksum(line)) || json.Unmarshal(line, stored) != nil {
 		return nil
 	}
@@ -134,11 +134,11 @@ func (d *deletionScan) loadVerdicts(ctx context.Context) error {
 		return err
 	})
 	for _, loaded := range d.verdicts {
-		if !loaded.StartTime.IsZero() {
+		if loaded.isResumed {
 			d.tally.ResumedEpochCount++
 		}
 	}
-	if d.isResumed = d.tally.ResumedEpochCount > 0; d.isResumed {
+	if d.tally.ResumedEpochCount > 0 {
 		d.printProgress("resuming with the verdicts of %d of %d epochs", d.tally.ResumedEpochCount, len(d.verdicts))
 	}
 	return err
