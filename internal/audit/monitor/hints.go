@@ -21,6 +21,9 @@ const (
 	// That admits the honest spread of 1 to 10 GB, and bounds the effect of up to a tenth of liars.
 	outlierFactor     = 2
 	outlierPercentile = 90
+	// Nodes of e161c7d report nothing. Under minReportCount reports stand for them only if they are from most nodes,
+	// because one liar would otherwise set the totals.
+	minReportCount = 20
 	// maxNodeCapacity keeps the sum over any crawl within an int64.
 	maxNodeCapacity = 1 << 44
 	// maxReleaseCount bounds the values of a metric label that strangers choose.
@@ -66,8 +69,10 @@ func summarizeHints(liveNodes []crawl.Node, received answers, limits network.Sub
 			reports = append(reports, report)
 		}
 	}
-	summary.reportingCount = len(reports)
-	summary.capacityBytes, summary.usedBytes = estimateStorage(reports, storingCount)
+	if len(reports) >= minReportCount || 2*len(reports) > storingCount {
+		summary.reportingCount = len(reports)
+		summary.capacityBytes, summary.usedBytes = estimateStorage(reports, storingCount)
+	}
 	summary.releases = countReleases(received)
 	summary.largestSubnet, summary.largestSubnetSize = findLargestSubnet(listAddresses(liveNodes))
 	return summary

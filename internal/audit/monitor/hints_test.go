@@ -80,3 +80,18 @@ func TestReleaseNamesAreFewAndPlain(t *testing.T) {
 	testmesh.RequireEqual(t, "releases", fmt.Sprint(countReleases(received)),
 		"[{v1 2} {not reported 1} {w00 1} {w01 1} {w02 1} {w03 1} {w04 1} {w05 1} {all others 22}]")
 }
+
+func TestOneReportAmongNodesWithoutAnyGivesNoTotals(t *testing.T) {
+	var liveNodes []crawl.Node
+	received := answers{}
+	for _, contact := range testmesh.GenerateContacts(100) {
+		liveNodes = append(liveNodes, crawl.Node{Contact: contact, Status: new(wire.Status)})
+		received[contact] = wire.Pong{}
+	}
+	received[liveNodes[0].Contact] = wire.Pong{Report: &wire.NodeReport{CapacityBytes: math.MaxUint64}}
+	report := new(Report)
+	report.setHints(summarizeHints(liveNodes, received, network.SubnetLimits{}), growth{})
+	if report.CapacityBytes != nil {
+		t.Errorf("capacity is %d, expected none from 1 report of 100 nodes", *report.CapacityBytes)
+	}
+}
