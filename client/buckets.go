@@ -208,7 +208,13 @@ func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash led
 			return fmt.Errorf("index of block %d: %w", missing.newest, err)
 		}
 		if piece.Number != missing.newest {
-			return fmt.Errorf("%w: block %v has number %d, expected %d", ErrUnavailable, hash, piece.Number, missing.newest)
+			return fmt.Errorf(
+				"%w: block %v has number %d, expected %d",
+				ErrUnavailable,
+				hash,
+				piece.Number,
+				missing.newest,
+			)
 		}
 		for _, bucket := range piece.Buckets {
 			r.client.index.getCache().Add(r.getKey(bucket.Root.FirstNumber), bucket)
@@ -239,7 +245,12 @@ var errReplaced = fmt.Errorf("%w: a reorganization has replaced a block during t
 
 // fetchOfBlock fetches key of a block that a checkpoint has listed, by its hash unless that is zero. It waits for a
 // new block to reach its holders.
-func (c *Client) fetchOfBlock(ctx context.Context, key content.Key, number uint64, hash ledger.Hash) (*content.Piece, error) {
+func (c *Client) fetchOfBlock(
+	ctx context.Context,
+	key content.Key,
+	number uint64,
+	hash ledger.Hash,
+) (*content.Piece, error) {
 	key.Reference = content.ByNumber(number)
 	if hash != (ledger.Hash{}) {
 		key.Reference = content.ByHash(hash)

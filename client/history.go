@@ -46,21 +46,33 @@ type History struct {
 
 // FetchHistory returns the transactions that touch address, from block first up to last. The list is
 // complete, or else the result is an error. A range that starts before the index gives ErrOutsideIndex.
-func (c *Client) FetchHistory(ctx context.Context, address common.Address, first uint64, last content.Reference) (*History, error) {
+func (c *Client) FetchHistory(
+	ctx context.Context,
+	address common.Address,
+	first uint64,
+	last content.Reference,
+) (*History, error) {
 	if err := c.requireIndex(); err != nil {
 		return nil, err
 	}
 	if number, isByNumber := last.Number(); isByNumber && number < first {
 		return nil, fmt.Errorf("first block %d is above last block %d", first, number)
 	}
-	history, err := repeatAfterReorganization(func() (*History, error) { return c.readHistory(ctx, address, first, last) })
+	history, err := repeatAfterReorganization(
+		func() (*History, error) { return c.readHistory(ctx, address, first, last) },
+	)
 	if err != nil {
 		return nil, fmt.Errorf("history of %v: %w", address, err)
 	}
 	return history, nil
 }
 
-func (c *Client) readHistory(ctx context.Context, address common.Address, first uint64, last content.Reference) (*History, error) {
+func (c *Client) readHistory(
+	ctx context.Context,
+	address common.Address,
+	first uint64,
+	last content.Reference,
+) (*History, error) {
 	header, err := c.Fetch(ctx, content.KindHeader, last)
 	if err != nil {
 		return nil, err
@@ -84,14 +96,23 @@ func (c *Client) readAddressBuckets(
 		return nil, fmt.Errorf("%w: the index needs a checkpoint of signers with a current lease", ErrUnavailable)
 	}
 	if start := c.getIndexStart(); first < start {
-		return nil, fmt.Errorf("%w: the range starts at block %d, and the index at block %d", ErrOutsideIndex, first, start)
+		return nil, fmt.Errorf(
+			"%w: the range starts at block %d, and the index at block %d",
+			ErrOutsideIndex,
+			first,
+			start,
+		)
 	}
 	prefix := index.ComputeFingerprint(address[:])[0]
 	return c.readBuckets(ctx, bucketRange{prefix: prefix, first: first, last: last, lastHash: lastHash})
 }
 
 // readAddressBlocks returns one element for each of buckets.
-func (c *Client) readAddressBlocks(ctx context.Context, address common.Address, buckets []content.Bucket) ([]AddressBlock, error) {
+func (c *Client) readAddressBlocks(
+	ctx context.Context,
+	address common.Address,
+	buckets []content.Bucket,
+) ([]AddressBlock, error) {
 	blocks := make([]AddressBlock, len(buckets))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentIndexReads)
@@ -115,9 +136,12 @@ func (c *Client) readAddressBlocks(ctx context.Context, address common.Address, 
 	}
 	for offset := range blocks {
 		// Another key can have the same fingerprint.
-		blocks[offset].Transactions = slices.DeleteFunc(blocks[offset].Transactions, func(candidate AddressTransaction) bool {
-			return !index.TouchesAddress(candidate.Transaction, candidate.Receipt, address)
-		})
+		blocks[offset].Transactions = slices.DeleteFunc(
+			blocks[offset].Transactions,
+			func(candidate AddressTransaction) bool {
+				return !index.TouchesAddress(candidate.Transaction, candidate.Receipt, address)
+			},
+		)
 	}
 	return blocks, nil
 }
@@ -128,7 +152,12 @@ func describeFalsePosition(block AddressBlock, transactionIndex uint64) error {
 }
 
 func (c *Client) fillFromItem(ctx context.Context, block AddressBlock, candidate *AddressTransaction) error {
-	piece, err := c.fetchOfBlock(ctx, content.Key{Kind: content.KindItem, Index: candidate.Index}, block.Number, block.Hash)
+	piece, err := c.fetchOfBlock(
+		ctx,
+		content.Key{Kind: content.KindItem, Index: candidate.Index},
+		block.Number,
+		block.Hash,
+	)
 	if err != nil {
 		return err
 	}
@@ -164,7 +193,11 @@ func (c *Client) fillFromBlock(ctx context.Context, block AddressBlock) error {
 // first is a number or content.Latest. A block whose number does not exceed an earlier one's replaces that block and
 // all after it. The subscription reads one bucket for each block, and never skips one: it yields an error and tries
 // again with the next checkpoint. It ends with ctx or the client, and after ErrNoIndex or ErrOutsideIndex.
-func (c *Client) SubscribeAddress(ctx context.Context, address common.Address, first content.Reference) iter.Seq2[*AddressBlock, error] {
+func (c *Client) SubscribeAddress(
+	ctx context.Context,
+	address common.Address,
+	first content.Reference,
+) iter.Seq2[*AddressBlock, error] {
 	return func(yield func(*AddressBlock, error) bool) {
 		err := c.requireIndex()
 		if _, isByHash := first.Hash(); isByHash {

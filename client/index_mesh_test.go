@@ -43,7 +43,9 @@ func buildIndexedBlock(t *testing.T, number int, fork uint64) ledger.Block {
 		transaction := &types.LegacyTx{Nonce: uint64(number<<8 | offset), To: recipient, Gas: 30_000 + fork}
 		receipt := &types.Receipt{Status: types.ReceiptStatusSuccessful, CumulativeGasUsed: 21_000 * uint64(offset+1)}
 		if offset == 1 && number%7 == 0 {
-			receipt.Logs = []*types.Log{{Address: common.Address{3}, Topics: []common.Hash{common.BytesToHash(rareAddress[:])}}}
+			receipt.Logs = []*types.Log{
+				{Address: common.Address{3}, Topics: []common.Hash{common.BytesToHash(rareAddress[:])}},
+			}
 		}
 		receipt.Bloom = types.CreateBloom(receipt)
 		body.Transactions = append(body.Transactions, types.NewTx(transaction))
@@ -109,7 +111,9 @@ func (m *indexedMesh) publishBlocks(first, count int, fork uint64) {
 func (m *indexedMesh) publishRoots(first, end int, receivers ...*testmesh.Node) {
 	for number := first; number < end; number++ {
 		run := indextest.BuildRun(m.t, uint64(number), m.blocks[number])
-		offer := &wire.ExchangeRoots{Offered: [][]byte{indextest.SignRoot(m.signers, m.hashes[:number+1], run).Encode()}}
+		offer := &wire.ExchangeRoots{
+			Offered: [][]byte{indextest.SignRoot(m.signers, m.hashes[:number+1], run).Encode()},
+		}
 		for _, receiver := range receivers {
 			receiver.Exchange(offer, new(wire.Roots))
 		}
@@ -131,7 +135,12 @@ func (m *indexedMesh) getHash(number, offset int) ledger.Hash {
 // requireHistory compares the history of address from block first on with a scan.
 func (m *indexedMesh) requireHistory(reader *client.Client, address common.Address, first int) {
 	m.t.Helper()
-	history, err := reader.FetchHistory(m.t.Context(), address, uint64(first), content.ByNumber(uint64(len(m.blocks)-1)))
+	history, err := reader.FetchHistory(
+		m.t.Context(),
+		address,
+		uint64(first),
+		content.ByNumber(uint64(len(m.blocks)-1)),
+	)
 	testmesh.RequireNoError(m.t, err)
 	scan := indextest.ScanBlocks(m.t, m.blocks[first:]...)
 	var positions []index.Position

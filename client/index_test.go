@@ -49,7 +49,10 @@ func TestOneRequestCoversTheBlocksOfASlot(t *testing.T) {
 		m.publishIndexed(0, 4*commitment.RunStride, 0)
 		for _, holder := range mesh.Nodes {
 			for number := range uint64(len(m.blocks)) {
-				holder.Exchange(wire.NewGet(content.Key{Kind: content.KindBucket, Reference: content.ByNumber(number)}), new(wire.GetReply))
+				holder.Exchange(
+					wire.NewGet(content.Key{Kind: content.KindBucket, Reference: content.ByNumber(number)}),
+					new(wire.GetReply),
+				)
 			}
 		}
 		var oldestNumber atomic.Uint64
@@ -152,7 +155,9 @@ func (m *indexedMesh) omitEntries(request *transport.Request, honest transport.H
 		if replacesRoot {
 			root.TrieRoot = empty.GetRoot()
 		}
-		reply.Payload = content.EncodeBucketPayload([]content.Bucket{content.ProveBucket(root, empty, query.GetPrefix())})
+		reply.Payload = content.EncodeBucketPayload(
+			[]content.Bucket{content.ProveBucket(root, empty, query.GetPrefix())},
+		)
 		reply.Layout = cache.NewEntry(&record.Record{Payload: reply.Payload}).BuildLayout(content.KindBucket)
 	}}
 	honest.HandleRequest(&edited)
@@ -188,10 +193,19 @@ func TestFaultyNodesCannotShortenAHistory(t *testing.T) {
 			}
 			reader := newClient(t, mesh, client.Options{})
 			m.requireHistory(reader, frequentAddress, 1)
-			testmesh.RequireEqual(t, "whether a reply was rejected", reader.GetStats().RejectedCount > 0, test.isRejected)
+			testmesh.RequireEqual(
+				t,
+				"whether a reply was rejected",
+				reader.GetStats().RejectedCount > 0,
+				test.isRejected,
+			)
 
 			honestIndex.Store(-1)
-			_, err := newClient(t, mesh, client.Options{}).FetchHistory(t.Context(), frequentAddress, 1, content.ByNumber(8))
+			_, err := newClient(
+				t,
+				mesh,
+				client.Options{},
+			).FetchHistory(t.Context(), frequentAddress, 1, content.ByNumber(8))
 			testmesh.RequireError(t, err, client.ErrUnavailable)
 			_, err = newClient(t, mesh, client.Options{}).FindTransaction(t.Context(), m.getHash(4, 0))
 			testmesh.RequireError(t, err, client.ErrUnavailable)

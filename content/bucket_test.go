@@ -101,7 +101,8 @@ func TestBucketsVerify(t *testing.T) {
 	}
 	for name, invalid := range f.listInvalidReplies(t) {
 		_, err := f.verifyPayload(anchor, content.EncodeBucketPayload(invalid.buckets))
-		if !errors.Is(err, invalid.expected) || errors.Is(err, content.ErrForged) != errors.Is(invalid.expected, content.ErrForged) {
+		if !errors.Is(err, invalid.expected) ||
+			errors.Is(err, content.ErrForged) != errors.Is(invalid.expected, content.ErrForged) {
 			t.Errorf("%s: error is %v, expected %v", name, err, invalid.expected)
 		}
 	}

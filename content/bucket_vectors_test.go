@@ -32,7 +32,12 @@ func generateBucketVectors(t *testing.T, f *bucketFixture) map[string]bucketVect
 	f.envelope.Checkpoint = checkpoint.Encode()
 	newVector := func(query content.BucketQuery, buckets []content.Bucket, err error) bucketVector {
 		reply := content.Reply{Envelope: f.envelope, Payload: content.EncodeBucketPayload(buckets)}
-		vector := bucketVector{Number: f.envelope.Number, Query: query.Encode(), Reply: reply.Encode(), Error: classifyBucketError(err)}
+		vector := bucketVector{
+			Number: f.envelope.Number,
+			Query:  query.Encode(),
+			Reply:  reply.Encode(),
+			Error:  classifyBucketError(err),
+		}
 		if err == nil {
 			vector.Entries = joinEntries(buckets)
 		}

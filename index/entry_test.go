@@ -41,7 +41,13 @@ func TestRunsOfMainnetBlocksEqualAScan(t *testing.T) {
 		if run.CountEntries() != entryCount {
 			t.Errorf("block %v has %d entries, expected %d", header.Number, run.CountEntries(), entryCount)
 		}
-		t.Logf("block %v: %d bytes, %d transactions, %d entries", header.Number, block.Size(), len(scan.Hashes), entryCount)
+		t.Logf(
+			"block %v: %d bytes, %d transactions, %d entries",
+			header.Number,
+			block.Size(),
+			len(scan.Hashes),
+			entryCount,
+		)
 	}
 }
 

@@ -83,7 +83,8 @@ func parseProof(proof []byte) (siblings []ledger.Hash, entries []Entry, isValid 
 	input := cryptobyte.String(proof)
 	var depth uint8
 	var hashes []byte
-	if !input.ReadUint8(&depth) || !input.ReadBytes(&hashes, int(depth)*len(ledger.Hash{})) || len(input)%EntrySize != 0 {
+	if !input.ReadUint8(&depth) || !input.ReadBytes(&hashes, int(depth)*len(ledger.Hash{})) ||
+		len(input)%EntrySize != 0 {
 		return nil, nil, false
 	}
 	entries = make([]Entry, len(input)/EntrySize)

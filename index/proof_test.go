@@ -46,7 +46,14 @@ func TestEveryEntryIsProvenAtEverySize(t *testing.T) {
 				prefix := NewPrefix(target[:], length)
 				actual, err := CheckBucket(run.GetRoot(), prefix, proveBucket(t, run, prefix))
 				if expected := filterEntries(entries, prefix); err != nil || !slices.Equal(actual, expected) {
-					t.Fatalf("bucket %v of %d entries is %x with error %v, expected %x", prefix, count, actual, err, expected)
+					t.Fatalf(
+						"bucket %v of %d entries is %x with error %v, expected %x",
+						prefix,
+						count,
+						actual,
+						err,
+						expected,
+					)
 				}
 			}
 		}
@@ -68,7 +75,13 @@ func TestEveryChangeOfAProofIsRejected(t *testing.T) {
 			}
 			for _, candidate := range changed {
 				if _, err := CheckBucket(run.GetRoot(), prefix, candidate); !errors.Is(err, ErrInvalidProof) {
-					t.Fatalf("changed proof %x of bucket %v of %d entries gives error %v", candidate, prefix, count, err)
+					t.Fatalf(
+						"changed proof %x of bucket %v of %d entries gives error %v",
+						candidate,
+						prefix,
+						count,
+						err,
+					)
 				}
 			}
 		}
@@ -101,7 +114,11 @@ func TestRootDependsOnlyOnTheSetOfEntries(t *testing.T) {
 func TestEntryHoldsTheLargestPosition(t *testing.T) {
 	expected := Position{BlockNumber: 1<<40 - 1, TransactionIndex: 1<<18 - 1}
 	fingerprint := Fingerprint{1, 2, 3, 4, 5, 6}
-	if entry := NewEntry(fingerprint, expected); entry.GetPosition() != expected || entry.GetFingerprint() != fingerprint {
+	if entry := NewEntry(
+		fingerprint,
+		expected,
+	); entry.GetPosition() != expected ||
+		entry.GetFingerprint() != fingerprint {
 		t.Errorf("entry is %x", entry)
 	}
 }
@@ -113,7 +130,12 @@ func FuzzCheckBucket(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, first, length byte, proof []byte) {
 		prefix := NewPrefix([]byte{first}, int(length)%(8*EntrySize+1))
-		if _, err := CheckBucket(run.GetRoot(), prefix, proof); err == nil && !bytes.Equal(proof, proveBucket(t, run, prefix)) {
+		if _, err := CheckBucket(
+			run.GetRoot(),
+			prefix,
+			proof,
+		); err == nil &&
+			!bytes.Equal(proof, proveBucket(t, run, prefix)) {
 			t.Errorf("a second proof of %v verifies", prefix)
 		}
 	})

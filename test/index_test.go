@@ -49,14 +49,24 @@ func checkHistories(t *testing.T, mesh *harness.Devnet, scan indextest.Scan, blo
 			fmt.Fprintf(&expected, `{"block_number":%d,"transaction_index":%d,"transaction_hash":"%v"}`+"\n",
 				position.BlockNumber, position.TransactionIndex, hashes[position])
 		}
-		result := harness.MustRun(t, "history", address.Hex(), "--network", mesh.NetworkFile, "--range", blockRange, "--json")
+		result := harness.MustRun(
+			t,
+			"history",
+			address.Hex(),
+			"--network",
+			mesh.NetworkFile,
+			"--range",
+			blockRange,
+			"--json",
+		)
 		if result.Stdout != expected.String() {
 			t.Errorf("history of %v is\n%.1000s\nexpected\n%.1000s", address, result.Stdout, &expected)
 		}
 	}
 }
 
-// checkIndexAgainstGeth compares histories with a scan of geth's blocks, and every tenth transaction with geth's replies.
+// checkIndexAgainstGeth compares histories with a scan of geth's blocks, and every tenth transaction with geth's
+// replies.
 func checkIndexAgainstGeth(t *testing.T, mesh *harness.Devnet, blocks []ledger.Block, gethURL string) {
 	scan := indextest.ScanBlocks(t, blocks...)
 	checkHistories(t, mesh, scan, "0-")
@@ -85,7 +95,8 @@ func readBlocks(t *testing.T, origin source.Source, first, last uint64) (blocks 
 func TestIndexOfALiveLedger(t *testing.T) {
 	t.Parallel()
 	mesh := harness.StartDevnet(t, strings.Fields(
-		"--nodes 8 --blocks 40 --block-size 8kB --live-block-size 8kB --block-interval 1s --transfers --index-from 10")...)
+		"--nodes 8 --blocks 40 --block-size 8kB --live-block-size 8kB --block-interval 1s --transfers --index-from 10",
+	)...)
 	sourceConfig, err := devnet.LoadSourceConfig(mesh.Directory)
 	requireNoError(t, err)
 	origin, err := sourceConfig.Open(t.Context())
@@ -101,9 +112,18 @@ func TestIndexOfALiveLedger(t *testing.T) {
 	t.Run("commands", func(t *testing.T) {
 		checkHistories(t, mesh, scan, "10-39")
 		position := scan.Hashes[hash]
-		expected := run("get", "receipt", "--block", fmt.Sprint(position.BlockNumber), "--index", fmt.Sprint(position.TransactionIndex))
+		expected := run(
+			"get",
+			"receipt",
+			"--block",
+			fmt.Sprint(position.BlockNumber),
+			"--index",
+			fmt.Sprint(position.TransactionIndex),
+		)
 		for _, hint := range [][]string{nil, {"--block", "1", "--index", "0"}} {
-			if actual := run(append([]string{"get", "receipt", hash.Hex()}, hint...)...); actual.ExitCode != 0 || actual.Stdout != expected.Stdout {
+			if actual := run(
+				append([]string{"get", "receipt", hash.Hex()}, hint...)...); actual.ExitCode != 0 ||
+				actual.Stdout != expected.Stdout {
 				t.Errorf("get receipt with hint %v gave %+.500v, expected %.500s", hint, actual, expected.Stdout)
 			}
 		}
@@ -152,7 +172,10 @@ func checkSubscription(t *testing.T, mesh *harness.Devnet, origin source.Source,
 			t.Log(err)
 			continue
 		}
-		positions = slices.DeleteFunc(positions, func(position index.Position) bool { return position.BlockNumber >= block.Number })
+		positions = slices.DeleteFunc(
+			positions,
+			func(position index.Position) bool { return position.BlockNumber >= block.Number },
+		)
 		for _, listed := range block.Transactions {
 			positions = append(positions, index.Position{BlockNumber: block.Number, TransactionIndex: listed.Index})
 		}
@@ -163,7 +186,10 @@ func checkSubscription(t *testing.T, mesh *harness.Devnet, origin source.Source,
 	requireNoError(t, ctx.Err())
 	last := extent.BlockCount - 1
 	positions = slices.DeleteFunc(positions, func(position index.Position) bool { return position.BlockNumber > last })
-	if expected := indextest.ScanBlocks(t, readBlocks(t, origin, first, last)...).Addresses[address]; !slices.Equal(positions, expected) {
+	if expected := indextest.ScanBlocks(t, readBlocks(t, origin, first, last)...).Addresses[address]; !slices.Equal(
+		positions,
+		expected,
+	) {
 		t.Errorf("positions are %v, expected %v", positions, expected)
 	}
 }
@@ -181,7 +207,13 @@ func (r addressRecorder) offerEvent(event any) {
 	}
 }
 
-func checkMobileIndex(t *testing.T, mesh *harness.Devnet, scan indextest.Scan, address common.Address, hash ledger.Hash) {
+func checkMobileIndex(
+	t *testing.T,
+	mesh *harness.Devnet,
+	scan indextest.Scan,
+	address common.Address,
+	hash ledger.Hash,
+) {
 	networkJSON, err := os.ReadFile(mesh.NetworkFile)
 	requireNoError(t, err)
 	wallet, err := mobile.NewClient(string(networkJSON), nil)

@@ -26,7 +26,8 @@ func addReadingFlags(command *cobra.Command) readingFlags {
 		timeout: addTimeoutFlag(command, client.DefaultTimeout,
 			"time limit of the fetch; the default starts again while the piece keeps arriving"),
 		confirmations: addConfirmationsFlag(command),
-		isTraced:      command.Flags().Bool("trace", false, "show each peer contacted, with timings, on standard error"),
+		isTraced: command.Flags().
+			Bool("trace", false, "show each peer contacted, with timings, on standard error"),
 	}
 }
 
@@ -43,7 +44,11 @@ func (f readingFlags) openSession(command *cobra.Command, hooks *Hooks) (*readin
 	if err != nil {
 		return nil, err
 	}
-	options := client.Options{LeaseFile: getLeaseFile(config), Confirmations: f.confirmations, WrapSocket: hooks.WrapSocket}
+	options := client.Options{
+		LeaseFile:     getLeaseFile(config),
+		Confirmations: f.confirmations,
+		WrapSocket:    hooks.WrapSocket,
+	}
 	session := &readingSession{ctx: command.Context(), cancel: func() {}, config: config}
 	if session.client, err = client.New(config, options); err != nil {
 		return nil, err

@@ -29,7 +29,9 @@ func (g *group) waitUntilIndexed(ctx context.Context, manifest *Manifest) error 
 				lowestCount = status.UnindexedCount
 				progressTime = time.Now()
 			}
-			reporter.Do(func() { fmt.Fprintf(g.Options.Progress, "indexing: %d blocks remain\n", status.UnindexedCount) })
+			reporter.Do(
+				func() { fmt.Fprintf(g.Options.Progress, "indexing: %d blocks remain\n", status.UnindexedCount) },
+			)
 		}
 		if !timing.Sleep(ctx, pollInterval) {
 			return ctx.Err()

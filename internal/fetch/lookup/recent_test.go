@@ -122,3 +122,18 @@ func TestSlotPeersAreRequestedOnlyWhenNeeded(t *testing.T) {
 		}
 	}
 }
+
+func TestBucketIsAskedOfOneNodeOfTheSlot(t *testing.T) {
+	// The directory's contacts are in slot 0.
+	const number = testBlockCount - wire.SlotCount
+	for name, memory := range map[string]*Memory{"near": learnSlots(1), "known": new(Memory)} {
+		config := newRecentLookup(memory, content.KindBucket, number, false).config
+		config.Key.Reference = content.ByHash([32]byte{1})
+		config.NumberHint = number
+		tested := New(config)
+		cells, listCount := listAskedCells(tested, time.Now(), Timeout{})
+		if len(cells) != 1 || cells[0]/16 != 0 || listCount > 0 || len(tested.selectLikelyHolders()) == 0 {
+			t.Errorf("%s nodes: asked the cells %v and for %d lists, expected one of slot 0", name, cells, listCount)
+		}
+	}
+}

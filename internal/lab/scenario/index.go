@@ -42,7 +42,7 @@ type indexedAddresses struct {
 
 var indexScenario = Scenario{
 	Name:    "index",
-	Summary: "Wallets on cellular links watch addresses and query the transaction index, with 30% of the nodes silenced",
+	Summary: "Cellular wallets watch addresses and query the transaction index, with 30% of the nodes silenced",
 	SetDefaults: func(o *Options) {
 		o.HasIndex = true
 		o.Link = netsim.Field
@@ -72,7 +72,10 @@ var indexScenario = Scenario{
 }
 
 // scanBlock returns the hash and the addresses of each transaction of a block of the source.
-func (h *Harness) scanBlock(ctx context.Context, number uint64) (hashes []ledger.Hash, addresses [][]common.Address, err error) {
+func (h *Harness) scanBlock(
+	ctx context.Context,
+	number uint64,
+) (hashes []ledger.Hash, addresses [][]common.Address, err error) {
 	piece, err := h.oracle.ReadPiece(ctx, content.KindBlock, number, time.Now())
 	if err != nil {
 		return nil, nil, err
@@ -134,7 +137,8 @@ type watchSamples struct {
 	// headTimes has the first arrival of each head at any wallet that follows only heads.
 	headTimes map[ledger.Hash]time.Time
 	payments  []paymentSample
-	// megabytesPerDay has one element for each watcher of an idle address, and headMegabytesPerDay for each other wallet.
+	// megabytesPerDay has one element for each watcher of an idle address, and headMegabytesPerDay for each other
+	// wallet.
 	megabytesPerDay, headMegabytesPerDay []float64
 	errorCount                           int
 }
@@ -166,7 +170,11 @@ func (m *byteMeter) observeBlock() {
 }
 
 func (m *byteMeter) computeMegabytesPerDay() float64 {
-	return float64(m.lastBytes-m.startBytes) / float64(max(m.blockCount-watcherWarmUpBlockCount, 0)) * blocksPerDay / 1e6
+	return float64(
+		m.lastBytes-m.startBytes,
+	) / float64(
+		max(m.blockCount-watcherWarmUpBlockCount, 0),
+	) * blocksPerDay / 1e6
 }
 
 func (s *watchSamples) followHeads(ctx context.Context, wallet *replay.Wallet) {
@@ -279,8 +287,12 @@ func (h *Harness) measureIndexQueries(address common.Address, first uint64) {
 		name = fmt.Sprintf("the history of %s in %d blocks", name, committedCount-first)
 		h.measureQuery(name, func(ctx context.Context, wallet *client.Client) error {
 			listed, err := listHistory(ctx, wallet, queried, first, committedCount-1)
-			if err == nil && (queried == address && !slices.Equal(listed, expected) || queried != address && len(listed) > 0) {
-				h.RunStep("compare a history", func(context.Context) error { return errors.New("it differs from the scan") })
+			if err == nil &&
+				(queried == address && !slices.Equal(listed, expected) || queried != address && len(listed) > 0) {
+				h.RunStep(
+					"compare a history",
+					func(context.Context) error { return errors.New("it differs from the scan") },
+				)
 			}
 			return err
 		})
@@ -288,7 +300,12 @@ func (h *Harness) measureIndexQueries(address common.Address, first uint64) {
 	h.Report("transactions of the payee", float64(len(expected)))
 }
 
-func listHistory(ctx context.Context, wallet *client.Client, address common.Address, first, last uint64) ([]ledger.Hash, error) {
+func listHistory(
+	ctx context.Context,
+	wallet *client.Client,
+	address common.Address,
+	first, last uint64,
+) ([]ledger.Hash, error) {
 	fetched, err := wallet.FetchHistory(ctx, address, first, content.ByNumber(last))
 	if err != nil {
 		return nil, err

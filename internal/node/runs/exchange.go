@@ -101,7 +101,11 @@ func (k *Keeper) buildWhenFilled(ctx context.Context, root *commitment.RunRoot) 
 	ctx, cancel := context.WithTimeout(ctx, settleDelay)
 	defer cancel()
 	for {
-		if _, err := k.builder.obtainRun(ctx, root); !errors.Is(err, ErrNotReady) || !timing.Sleep(ctx, fillPollInterval) {
+		if _, err := k.builder.obtainRun(
+			ctx,
+			root,
+		); !errors.Is(err, ErrNotReady) ||
+			!timing.Sleep(ctx, fillPollInterval) {
 			return
 		}
 	}

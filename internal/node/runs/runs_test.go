@@ -30,10 +30,19 @@ func TestNodeWithoutTheSettingServesOnlySignedRootsThatItReproduces(t *testing.T
 		holder := mesh.StartNodes(2, nil)[0]
 		holder.StoreRecords(history.State, history.Records...)
 		signRun := func(signers *commitmenttest.Signers, number uint64) *commitment.RunRoot {
-			return indextest.SignRoot(signers, history.Hashes[:number+1], indextest.BuildRun(t, number, history.Blocks[number]))
+			return indextest.SignRoot(
+				signers,
+				history.Hashes[:number+1],
+				indextest.BuildRun(t, number, history.Blocks[number]),
+			)
 		}
 		offerRoot(holder, signRun(commitmenttest.NewSigners(2), 0))
-		testmesh.RequireEqual(t, "availability after a root of strangers", askForBucket(holder, 0), wire.AvailabilityUnknown)
+		testmesh.RequireEqual(
+			t,
+			"availability after a root of strangers",
+			askForBucket(holder, 0),
+			wire.AvailabilityUnknown,
+		)
 		offerRoot(holder, signRun(mesh.Signers, 0))
 		testmesh.RequireEqual(t, "availability with the root", askForBucket(holder, 0), wire.AvailabilityHeld)
 		testmesh.RequireEqual(t, "availability without a root", askForBucket(holder, 1), wire.AvailabilityBusy)

@@ -35,7 +35,11 @@ type rootExchanger interface {
 	ExchangeRoots(ctx context.Context, peer wire.Contact, request *wire.ExchangeRoots) (*wire.Roots, error)
 }
 
-func (m *remoteMesh) ExchangeRoots(ctx context.Context, peer wire.Contact, request *wire.ExchangeRoots) (*wire.Roots, error) {
+func (m *remoteMesh) ExchangeRoots(
+	ctx context.Context,
+	peer wire.Contact,
+	request *wire.ExchangeRoots,
+) (*wire.Roots, error) {
 	reply := new(wire.Roots)
 	return reply, m.endpoints[peer.Position%socketCount].Exchange(ctx, peer, request, reply)
 }
@@ -107,7 +111,10 @@ func selectRootRecipients(nodes []crawl.Node, root *commitment.RunRoot) []wire.C
 	for offset, node := range nodes {
 		contacts[offset] = node.Contact
 	}
-	slices.SortFunc(contacts, func(a, b wire.Contact) int { return cmp.Compare(a.Position^position, b.Position^position) })
+	slices.SortFunc(
+		contacts,
+		func(a, b wire.Contact) int { return cmp.Compare(a.Position^position, b.Position^position) },
+	)
 	ownerCount := min(len(contacts), rootOwnerCount)
 	inSlot := slices.DeleteFunc(contacts[ownerCount:], func(contact wire.Contact) bool {
 		return wire.GetNodeSlot(contact.Position) != wire.GetBlockSlot(root.FirstNumber)

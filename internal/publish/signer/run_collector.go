@@ -23,7 +23,11 @@ type runAnswer struct {
 
 // CollectRunRoot asks all signers for the root of the run of one block, and returns the first that a threshold has
 // signed. It needs no follower.
-func (c *Collector) CollectRunRoot(ctx context.Context, number uint64, hash commitment.Hash) (*commitment.RunRoot, error) {
+func (c *Collector) CollectRunRoot(
+	ctx context.Context,
+	number uint64,
+	hash commitment.Hash,
+) (*commitment.RunRoot, error) {
 	policy := c.signers.GetPolicy()
 	set, err := policy.SelectRunSigners(number)
 	if err != nil {
@@ -89,7 +93,10 @@ func (c *Collector) requestRunRoot(
 	isSameRun := root.Level == requested.Level && root.FirstNumber == requested.FirstNumber &&
 		root.LastHash == requested.LastHash
 	if !isSameRun || len(root.Signatures) != 1 {
-		return nil, fmt.Errorf("the response is of another run, or has %d signatures in place of 1", len(root.Signatures))
+		return nil, fmt.Errorf(
+			"the response is of another run, or has %d signatures in place of 1",
+			len(root.Signatures),
+		)
 	}
 	return root, nil
 }

@@ -60,7 +60,12 @@ func newRunIndexer(config Config) *runIndexer {
 }
 
 // computeTrieRoot returns that of the block with number and hash, which has depth descendants.
-func (x *runIndexer) computeTrieRoot(ctx context.Context, number uint64, hash ledger.Hash, depth uint64) (ledger.Hash, error) {
+func (x *runIndexer) computeTrieRoot(
+	ctx context.Context,
+	number uint64,
+	hash ledger.Hash,
+	depth uint64,
+) (ledger.Hash, error) {
 	turn := x.newTurn
 	if depth >= NewRunDepth {
 		turn = x.oldTurn
@@ -133,7 +138,13 @@ func (s *service) signRunRequest(request *http.Request) (*commitment.RunRoot, er
 		return nil, err
 	}
 	if depth >= maxRunDepth {
-		return nil, fmt.Errorf("%w: block %d has %d descendants, limit is %d", errNotIndexed, number, depth, maxRunDepth)
+		return nil, fmt.Errorf(
+			"%w: block %d has %d descendants, limit is %d",
+			errNotIndexed,
+			number,
+			depth,
+			maxRunDepth,
+		)
 	}
 	policy := s.signers.GetPolicy()
 	set, err := policy.SelectRunSigners(number)

@@ -147,7 +147,10 @@ func TestSlowRunDelaysNoCheckpoint(t *testing.T) {
 		startTime := time.Now()
 		signed, err := collector.CollectCheckpoint(t.Context())
 		expectError(t, err, nil)
-		if extent := chain.GetCheckpointExtent(signed.Checkpoint); extent.BlockCount != indexedBlockCount || time.Since(startTime) > 0 {
+		if extent := chain.GetCheckpointExtent(
+			signed.Checkpoint,
+		); extent.BlockCount != indexedBlockCount ||
+			time.Since(startTime) > 0 {
 			t.Errorf("collected %+v in %v", extent, time.Since(startTime))
 		}
 		<-finished

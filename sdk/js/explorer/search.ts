@@ -29,15 +29,16 @@ export async function renderHistory(mesh: NuvolaClient, address: string, signal:
   const { blocks } = await mesh.fetchHistory(address, first, number, { signal });
   signal.throwIfAborted();
   const listed = blocks.flatMap((block) => block.transactions.map((found) => ({ block, ...found }))).reverse();
-  findElement('transaction-rows').replaceChildren(...listed.slice(0, MAX_ROW_COUNT).map(({ block, transaction, receipt }) => {
+  const rows = listed.slice(0, MAX_ROW_COUNT).map(({ block, transaction, receipt }) => {
     const index = Number(transaction.transactionIndex);
     const row = createRow(formatRoute({ reference: block.hash, index }), transaction, receipt);
     row.firstElementChild?.replaceWith(createElement('td', 'index', `${block.number}:${index}`));
     return row;
-  }));
+  });
+  findElement('transaction-rows').replaceChildren(...rows);
   const shownText = listed.length > MAX_ROW_COUNT ? `The newest ${MAX_ROW_COUNT} of ` : '';
-  findElement('transaction-summary').textContent =
-    `${shownText}${formatCount(listed.length, 'transaction')}, by block and index. Transfers inside calls that emit no log are not listed.`;
+  findElement('transaction-summary').textContent = `${shownText}${formatCount(listed.length, 'transaction')}, `
+    + 'by block and index. Transfers inside calls that emit no log are not listed.';
   findElement('more-transactions').hidden = true;
   findElement('transactions').hidden = false;
   return `The list is complete for blocks ${first} to ${number}`;

@@ -5,7 +5,7 @@ import type { Hex } from '../bytes.js';
 import type { FetchOptions, NuvolaClient } from '../client.js';
 import { NotFoundError, NotYetAvailableError, OutsideIndexError, UnavailableError } from '../errors.js';
 import type { Key, PieceType } from '../key.js';
-import { runWithTimeout, waitForDelay } from '../mesh/timeout.js';
+import { waitForDelay } from '../mesh/timeout.js';
 import type { View } from '../mesh/view.js';
 import { type Bucket, encodeBucketQuery, RUN_STRIDE } from '../verify/bucket.js';
 import { type Checkpoint, countBlocks } from '../verify/checkpoint.js';
@@ -30,13 +30,15 @@ export interface IndexSource {
   fetchKey: (key: Key, options: FetchOptions) => Promise<Piece>;
 }
 
+export type ScopedOptions = FetchOptions & { signal: AbortSignal };
+
 export interface BucketRange {
   fingerprint: Uint8Array;
   first: number;
   last: number;
   /** That of block `last`. Without it, the block is the canonical one. */
   lastHash: Hex | undefined;
-  /** Sees each bucket as it arrives. Its block may have been replaced. The other reads then continue after a failure. */
+  /** Sees each bucket as it arrives. Its block may have been replaced. Running reads then outlast a failure. */
   inspect?: (bucket: Bucket) => Promise<void>;
 }
 
@@ -59,8 +61,14 @@ export async function repeatAfterReorganization<T>(query: () => Promise<T>): Pro
 }
 
 /** Runs `task` with a signal that also aborts once it has settled, which cancels the fetches that it left running. */
-export async function runScoped<T>(options: FetchOptions, task: (options: FetchOptions & { signal: AbortSignal }) => Promise<T>): Promise<T> {
-  return runWithTimeout(2 ** 31 - 1, [options.signal], (signal) => task({ ...options, signal }));
+export async function runScoped<T>(options: FetchOptions, task: (options: ScopedOptions) => Promise<T>): Promise<T> {
+  const controller = new AbortController();
+  const signal = AbortSignal.any([controller.signal, options.signal ?? controller.signal]);
+  try {
+    return await task({ ...options, signal });
+  } finally {
+    controller.abort();
+  }
 }
 
 export class BucketReader {
@@ -73,13 +81,13 @@ export class BucketReader {
   requireIndex(): number {
     const { network, pinnedSize } = this.source.client;
     if (pinnedSize !== undefined) throw new OutsideIndexError('a client with pinnedRoot trusts no signer');
-    if (network.indexFromBlock === undefined) throw new OutsideIndexError('the network file has no field transaction_index');
+    if (network.indexFromBlock === undefined) throw new OutsideIndexError('the network file has no transaction_index');
     return network.indexFromBlock;
   }
 
   getCheckpoint(): Checkpoint {
     const checkpoint = this.source.getView()?.checkpoint;
-    if (!checkpoint) throw new UnavailableError('unavailable: the index needs a checkpoint of signers with a current lease');
+    if (!checkpoint) throw new UnavailableError('unavailable: the index needs a checkpoint of leased signers');
     return checkpoint;
   }
 
@@ -93,7 +101,7 @@ export class BucketReader {
   }
 
   /** Fetches a piece of a block that a checkpoint has listed. It waits for a new block to reach its holders. */
-  async fetchOfBlock(type: PieceType, block: number | Hex, options: FetchOptions & { signal: AbortSignal }): Promise<Piece> {
+  async fetchOfBlock(type: PieceType, block: number | Hex, options: ScopedOptions): Promise<Piece> {
     for (const deadline = performance.now() + MAX_NEW_BLOCK_WAIT_MS; ; ) {
       try {
         return await this.source.fetchKey({ ...type, block }, options);
@@ -107,7 +115,8 @@ export class BucketReader {
   }
 
   /** Returns the buckets of all blocks of a range that is not empty, in order. Those blocks are one chain. */
-  readBuckets({ fingerprint, first, last, lastHash, inspect }: BucketRange, callerOptions: FetchOptions): Promise<Bucket[]> {
+  readBuckets(range: BucketRange, callerOptions: FetchOptions): Promise<Bucket[]> {
+    const { fingerprint, first, last, lastHash, inspect } = range;
     return runScoped(callerOptions, async (options) => {
       const { signerGeneration, committedCount, unconfirmed } = this.getCheckpoint();
       const getCacheKey = (number: number): string => [signerGeneration, fingerprint[0], number].join();
@@ -121,7 +130,8 @@ export class BucketReader {
           this.#cacheBucket(getCacheKey(bucket.number), bucket);
         }
         const oldest = received.at(-1);
-        const rest = oldest && received.length < count ? fetchStride(oldest.strideHash, count - received.length) : undefined;
+        const restCount = count - received.length;
+        const rest = oldest && restCount > 0 ? fetchStride(oldest.strideHash, restCount) : undefined;
         await Promise.all([rest, ...(inspect ? received.map(inspect) : [])]);
       };
       // The newest block and the length of each group of missing blocks that one holder has.
@@ -141,7 +151,8 @@ export class BucketReader {
           strides.push((openStrides[number % RUN_STRIDE] = { number, count: 1 }));
         }
       }
-      // The client's other slots stay free for the reads of `inspect`. After a failure, each further read would take a timeout.
+      // The client's other slots stay free for the reads of `inspect`.
+      // After a failure, each further read would take a timeout.
       const limitConcurrency = pLimit(RUN_STRIDE);
       let failed: Promise<void> | undefined;
       for (const { number, count } of strides) {

@@ -32,12 +32,17 @@ export async function findTransaction(reader: BucketReader, hash: Hex, options: 
     const piece = await searchRange(reader, hash, { first, last, lastHash: checkpoint.unconfirmed.at(-1) }, options);
     if (piece) return piece;
     if (staleness) throw new UnavailableError(`transaction ${hash}: unavailable: ${staleness}`);
-    if (first > 0) throw new OutsideIndexError(`transaction ${hash} is not in blocks ${first} to ${last}, and the index covers no earlier block`);
+    if (first > 0) {
+      const searched = `blocks ${first} to ${last}`;
+      throw new OutsideIndexError(`transaction ${hash} is not in ${searched}, and the index covers no earlier block`);
+    }
     throw new NotFoundError(`no signed block has transaction ${hash}`);
   });
 }
 
-export async function waitForTransaction(reader: BucketReader, hash: Hex, firstBlock: number, callerOptions: FetchOptions): Promise<ItemPiece> {
+export async function waitForTransaction(
+  reader: BucketReader, hash: Hex, firstBlock: number, callerOptions: FetchOptions,
+): Promise<ItemPiece> {
   reader.requireIndex();
   return runScoped(callerOptions, async (options) => {
     for await (const { number, hash: lastHash } of followHeads(reader.source.client, options.signal)) {
@@ -53,8 +58,10 @@ export async function waitForTransaction(reader: BucketReader, hash: Hex, firstB
   });
 }
 
-/** Searches the blocks of the slots first, which are cheaper and likelier. Returns undefined only after a complete search. */
-async function searchRange(reader: BucketReader, hash: Hex, range: Range, options: FetchOptions): Promise<ItemPiece | undefined> {
+/** Searches the slots first, which are cheaper and likelier. Returns undefined only after a complete search. */
+async function searchRange(
+  reader: BucketReader, hash: Hex, range: Range, options: FetchOptions,
+): Promise<ItemPiece | undefined> {
   const boundary = Math.min(Math.max(range.first, reader.getSlotStart()), range.last);
   let failure: UnavailableError | undefined;
   const newer = await searchBuckets(reader, hash, { ...range, first: boundary }, options).catch((error: unknown) => {
@@ -72,7 +79,9 @@ async function searchRange(reader: BucketReader, hash: Hex, range: Range, option
 }
 
 /** Returns the transaction as soon as a bucket has led to it, or else the parent hash of the first block. */
-function searchBuckets(reader: BucketReader, hash: Hex, range: Range, callerOptions: FetchOptions): Promise<ItemPiece | Hex | undefined> {
+function searchBuckets(
+  reader: BucketReader, hash: Hex, range: Range, callerOptions: FetchOptions,
+): Promise<ItemPiece | Hex | undefined> {
   const { client } = reader.source;
   const fingerprint = computeFingerprint(decodeHex(hash));
   return runScoped(callerOptions, (options) => new Promise((resolve, reject) => {

@@ -10,7 +10,9 @@ import type { SubscriptionOptions } from '../heads.js';
 import type { BlockReference } from '../key.js';
 import { type Bucket, computeFingerprint, listCandidates } from '../verify/bucket.js';
 import type { Piece } from '../verify/reply.js';
-import { type BucketReader, RECENT_BLOCK_COUNT, repeatAfterReorganization, ReplacedError, runScoped } from './buckets.js';
+import {
+  type BucketReader, RECENT_BLOCK_COUNT, repeatAfterReorganization, ReplacedError, runScoped,
+} from './buckets.js';
 import { followHeads } from './follow.js';
 
 /** Beyond this many item reads, the whole block is faster. */
@@ -22,7 +24,7 @@ export interface AddressTransaction {
   receipt: Receipt;
 }
 
-/** All transactions of one block that touch an address: as sender, recipient, created contract, emitter of a log, or topic. */
+/** All transactions of one block that have an address as sender, recipient, created contract, log emitter or topic. */
 export interface AddressBlock {
   number: number;
   hash: Hex;
@@ -45,29 +47,43 @@ export interface AddressSubscriptionOptions extends SubscriptionOptions {
 
 function touchesAddress({ from, to, contractAddress, logs }: Receipt, address: Hex): boolean {
   const topic = `0x${address.slice(2).padStart(64, '0')}` as const;
-  return [from, to, contractAddress].includes(address) || logs.some((log) => log.address === address || log.topics.includes(topic));
+  return [from, to, contractAddress].includes(address)
+    || logs.some((log) => log.address === address || log.topics.includes(topic));
 }
 
-function readAddressBuckets(reader: BucketReader, address: Hex, first: number, last: Piece, options: FetchOptions): Promise<Bucket[]> {
+function readAddressBuckets(
+  reader: BucketReader, address: Hex, first: number, last: Piece, options: FetchOptions,
+): Promise<Bucket[]> {
   const start = reader.getStart();
   if (first < start) throw new OutsideIndexError(`the range starts at block ${first}, and the index at block ${start}`);
   const fingerprint = computeFingerprint(decodeHex(address));
   return reader.readBuckets({ fingerprint, first, last: last.number, lastHash: last.hash }, options);
 }
 
-function readAddressBlocks(reader: BucketReader, address: Hex, buckets: Bucket[], callerOptions: FetchOptions): Promise<AddressBlock[]> {
+/** `piece` is the item at `index`, or its whole block. */
+async function decodeCandidate(piece: Piece, index: number): Promise<AddressTransaction> {
+  const { header, item } = piece;
+  if (item) {
+    return { transaction: await decodeTransaction({ header, item }), receipt: await decodeReceipt({ header, item }) };
+  }
+  const [transaction] = piece.body ? await decodeTransactions(piece, index, index + 1) : [];
+  const [receipt] = transaction ? await decodeReceipts(piece, index, index + 1) : [];
+  if (transaction && receipt) return { transaction, receipt };
+  throw new UnavailableError(`unavailable: block ${piece.number} lacks transaction ${index} of the signed index`);
+}
+
+function readAddressBlocks(
+  reader: BucketReader, address: Hex, buckets: Bucket[], callerOptions: FetchOptions,
+): Promise<AddressBlock[]> {
   const fingerprint = computeFingerprint(decodeHex(address));
   return runScoped(callerOptions, (options) => Promise.all(buckets.map(async (bucket) => {
     const { number, hash } = bucket;
     const indexes = listCandidates(bucket, fingerprint);
-    const whole = indexes.length > MAX_ITEMS_PER_BLOCK && await reader.fetchOfBlock({ kind: 'block' }, hash, options);
-    const candidates = await Promise.all(indexes.map(async (index) => {
-      const { item, header } = whole || await reader.fetchOfBlock({ kind: 'item', index }, hash, options);
-      const [transaction] = whole ? await decodeTransactions(whole, index, index + 1) : [item && await decodeTransaction({ header, item })];
-      const [receipt] = whole ? await decodeReceipts(whole, index, index + 1) : [item && await decodeReceipt({ header, item })];
-      if (transaction && receipt) return { transaction, receipt };
-      throw new UnavailableError(`unavailable: the signed index lists transaction ${index} of block ${number}, which does not exist`);
-    }));
+    const isBusy = indexes.length > MAX_ITEMS_PER_BLOCK;
+    const whole = isBusy ? await reader.fetchOfBlock({ kind: 'block' }, hash, options) : undefined;
+    const candidates = await Promise.all(indexes.map(async (index) => (
+      decodeCandidate(whole ?? await reader.fetchOfBlock({ kind: 'item', index }, hash, options), index)
+    )));
     // Another key can have the same fingerprint.
     return { number, hash, transactions: candidates.filter(({ receipt }) => touchesAddress(receipt, address)) };
   })));
@@ -79,7 +95,7 @@ export async function fetchHistory(
   reader.requireIndex();
   return repeatAfterReorganization(async () => {
     const last = await reader.source.client.fetchPiece('header', lastReference, options);
-    if (first > last.number) throw new NotYetAvailableError(`not yet available: first block ${first} is above block ${last.number}`);
+    if (first > last.number) throw new NotYetAvailableError(`not yet available: block ${first} is after the last`);
     const buckets = await readAddressBuckets(reader, address, first, last, options);
     const blocks = await readAddressBlocks(reader, address, buckets, options);
     return { last, blocks: blocks.filter(({ transactions }) => transactions.length > 0) };

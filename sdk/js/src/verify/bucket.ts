@@ -99,7 +99,7 @@ function* checkProof(trieRoot: Uint8Array, prefix: number, proof: Uint8Array): T
   const entriesOffset = 1 + depth * HASH_SIZE;
   const entryCount = (proof.length - entriesOffset) / ENTRY_SIZE;
   const isBucket = depth === PREFIX_LENGTH || (depth < PREFIX_LENGTH && entryCount <= MAX_LEAF_LENGTH);
-  assertValid(isBucket && Number.isInteger(entryCount) && entryCount >= 0, `${proof.length} bytes are not a bucket proof`);
+  assertValid(isBucket && Number.isInteger(entryCount) && entryCount >= 0, 'the bucket proof is malformed');
   const entries = splitBytes(proof.subarray(entriesOffset), ENTRY_SIZE);
   let previous = '';
   for (const entry of entries) {
@@ -127,8 +127,9 @@ export function* verifyBucketSegment(
     const root = decodeRunRoot(readString(encodedRoot));
     const number = Number(header.number) - RUN_STRIDE * buckets.length;
     const hash = buckets.at(-1)?.strideHash ?? header.hash;
-    assertValid(root.number === number && root.hash === hash, `the run is not that of block ${number} with hash ${hash}`);
-    buckets.push({ ...root, entries: yield* checkProof(root.trieRoot, query % (1 << PREFIX_LENGTH), readString(proof)) });
+    assertValid(root.number === number && root.hash === hash, `the run is not that of block ${number}, ${hash}`);
+    const entries = yield* checkProof(root.trieRoot, query % (1 << PREFIX_LENGTH), readString(proof));
+    buckets.push({ ...root, entries });
   }
   assertValid(buckets.length > 0, 'bucket count is 0');
   for (const bucket of buckets) {
