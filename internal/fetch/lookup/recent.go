@@ -55,7 +55,7 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 	if !isRecent {
 		return nil
 	}
-	target := content.NumberID(number).Position()
+	target := l.computeHolderTarget(number)
 	if l.question == CheckpointKey {
 		target = rand.Uint64() // The peers next to one position would get the polls of all clients.
 	}
@@ -75,11 +75,20 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 	return append(answered, reported...)
 }
 
+// computeHolderTarget returns the position by which the likely holders of block number are ranked. A wallet that
+// watches an address keeps one node for each slot, whose address token spares each request 1.2 kB of padding.
+func (l *Lookup) computeHolderTarget(number uint64) uint64 {
+	if l.question.Kind == content.KindBucket {
+		number = uint64(content.DecodeBucketQuery(l.question.Index).Prefix)
+	}
+	return content.NumberID(number).Position()
+}
+
 // selectKnownSlotMembers returns the directory's nodes in the slot of block number, near or not. They have its run
 // ready, whereas an owner would compute it for longer than the lookup waits.
 func (l *Lookup) selectKnownSlotMembers(number uint64) []wire.Contact {
 	slot := wire.GetBlockSlot(number)
-	target := uint64(slot)<<(64-wire.SlotBits) | content.NumberID(number).Position()>>wire.SlotBits
+	target := uint64(slot)<<(64-wire.SlotBits) | l.computeHolderTarget(number)>>wire.SlotBits
 	return slices.DeleteFunc(l.config.Directory.FindClosest(target, spareHolderCount), func(known wire.Contact) bool {
 		return wire.GetNodeSlot(known.Position) != slot
 	})
