@@ -95,3 +95,78 @@ The other pings in these meshes, 0.45 per second and node, have no cause label. 
 
 One run of `scenario peak --nodes 120 --blocks 400 --churn 20% --duration 40s` at e099102, on 4 cores of a busy host: no failure in 8,900 requests, and a p99 of 340 ms, 330 ms after the fault.
 It missed the limit of 6 ms of CPU per fetch, with 7.4. No run without these changes accompanied it, and its probes were not counted.
+
+## A mass join on real processes
+
+The scripted peers above never ping back, so they hid a cost. The method here is `devnet up --nodes 400 --link field` with 8 small blocks, on 4 saturated cores of a busy host. A table has 360 to 380 peers.
+Before the changes, the collector, its trims and page faults took over a fifth of the CPU time, and X25519 8%.
+
+| Change | Gain by itself | Cost |
+| --- | --- | --- |
+| An introduction is padded, and needs no validation | Validations per node fell from 157 to 7, which is 17% of the first 25 s's requests | About 620 more bytes in one ping for each new peer |
+| A node that exchanges 10 requests per second has the 16 MiB heap of a serving one, and does not trim it | 396 ms of CPU to 362 in the first 50 s. These are single runs, and runs differ by as much | An idle node keeps 1.4 to 1.8 MB more afterwards: 36.1 and 36.6 MB against 34.6 and 34.8, where the limit is 30. With 8 MiB it kept 0.6 more |
+| A bucket's lookup ends at the first member that answers | 519 lookups to 478 among 50,000 scripted peers with 16 bootnodes. With a bootnode in each bucket it should be one for each of the 255, which was not measured | |
+| The wait for probes no longer polls every 25 ms | Not measured alone | |
+
+Together, in 3 alternating runs each:
+
+| Per node | 07c30b2 | With the changes |
+| --- | --- | --- |
+| CPU ms in the first 25 s | 347, 366, 324 | 319, 274, 257 |
+| In the first 50 s | 468, 497, 473 | 437, 388, 374 |
+| Context switches in the first 25 s | 2,891, 3,020, 2,662 | 2,290, 2,018, 1,936 |
+
+On 160 machines, 20,000 nodes with these changes joined with 0.55 s of CPU each. No run without them accompanied it, and 50,000 nodes have twice the far contacts.
+
+Padding keeps the amplification limit: three times the request covers the Pong and the 8 pings that a stalled node can send. Only the first ping to a referred contact is padded, never a ping back.
+
+| Option not taken | Reason |
+| --- | --- |
+| Filling 8 buckets from one reply | A newcomer would copy the tables of old nodes, so the first 1,000 nodes would get every referral |
+| Admitting a peer on its answer to a lookup | That reply lacks the advertised address, which exposes a relay |
+| No ping back to far peers | It saves no exchange for neighbors |
+
+## Probes under load
+
+On 20,000 nodes under load, a node received 1.9 probes per second before a 30% outage, and 3.7 to 4.3 after it. A temporary patch counted the probes by their caller.
+
+| Cause | Change | Gain by itself |
+| --- | --- | --- |
+| Each referral to a slot drew other peers of the nearest band, and renewed the stale ones. Where all round trips are alike, that is the whole table | Fresh peers come first, and twice a referral's peers are kept fresh | 0.73 renewals per second to 0.21, at 1,200 peers in three bands and without other probes. Stale peers in referrals fell from 1.1% to 0.03% |
+| Far peers that were down got 3 pings at each of 5 retries | One ping after a minute of downtime, except for partners | 8,554 pings to 5,717 in the 25 minutes after an outage, among the scripted peers |
+| Far peers have no token, so their pings replaced no probe | The uptime shows that a ping in the peer's session is current | Not measured. It is at most half of the far probes, where both tables have the other node |
+| The uplink asked three peers for each sample | Two, while all answer and none reports a queue | 0.45 to 0.57 time requests per second to 0.35 to 0.43, in `TestShortTransfersNeedFewProbes` |
+
+A referrer now names 6 to 8 peers of a slot for up to 10 minutes, instead of all near ones, so the referrers' differences must spread the load. Only the node's own probes make a peer fresh, or a peer could stay first by pinging.
+
+Probes that a node started per second, with all changes, in one run of `scenario peak --nodes 300 --rate 150 --blocks 300 --churn 20%`. The minutes count from the end of publishing. 30% of the nodes were paused after minute 7, and still count in the mean.
+
+| Minute | All | Gossip | Slot status | Announcements and near copies' round trips | Density votes | Sweeps | Retries of down peers |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | 3.6 | 0.42 | 0.36 | 1.8 | 0.37 | | |
+| 2 | 1.8 | 0.42 | 0.67 | 0.36 | 0.12 | 0.06 | |
+| 4 | 1.1 | 0.42 | 0.42 | | | 0.11 | 0.03 |
+| 7 | **0.79** | 0.42 | 0.20 | | | 0.04 | 0.03 |
+| 9 | 2.7 | 0.29 | | | 0.93 | 0.85 | 0.49 |
+
+**The target of 0.5 is missed.** Gossip alone is 0.42, and fewer than 5 pings for each checkpoint would leave 2% of the nodes without it instead of 0.7%. A table of 50,000 nodes adds about 0.2 for its neighbors and votes.
+The rest buys live contacts in referrals, for about 0.2 ms of CPU per second. After an outage, the density votes are as many as the sweep's probes, because each fall of an eighth asks all 32 voters again. They were left.
+
+### Work that grows with the table
+
+Meshes on one host hide this, because their tables are small. `BenchmarkLargeTable` takes turns among 200 tables of 1,200 peers, so that the caches are cold. Times are in µs, from 2 alternating runs.
+
+| Operation | Before | After | Change |
+| --- | --- | --- | --- |
+| Referral to owners | 68, 56 | 16, 16 | Near copies are selected before they are sorted, and searches use an array of positions |
+| Referral to a route | 21, 21 | 16, 14 | The array |
+| Density, each second | 78, 83 | 57, 49 | The array |
+| Due probes, every 5 s | 367, 420 | 242, 187 | Far peers with a recent answer are skipped |
+
+A sweep walked the table for each probe, which was 2.9% of the CPU of those 20,000 nodes. One walk now selects 16 peers in each order: 0.51 s to 0.13 s in 6 runs of `TestBackgroundRequestsInLargeMesh`.
+Selecting slot peers was another 4%, and is unchanged.
+
+### One collection for each trim
+
+An idle node collected twice at each trim, to empty its pools. It now does that only at the first. In two concurrent pairs of `scenario idle --nodes 60 --blocks 600`, all changes took its CPU from 0.26% and 0.25% of a core to 0.20% and 0.21%.
+A variant with both collections had 0.25%. The periodic tasks already share one wakeup each second, and were left.

@@ -422,6 +422,10 @@ headers were costly. All of Zstandard is 1.5%.
   record's count falls, repair asks again every partner that lacked it, although that partner's change feed would tell.
   The share of those repeats was not measured, and the rule was left unchanged.
 
+### A cheaper emulator
+
+Moving the link's waits from the nodes to the clients [did not lower the sum](link-wakeups.md).
+
 ### Memory
 
 A volunteer with 87 MB resident had 31 MB of the lab's executable, which all processes of a host share, and a live heap
