@@ -32,7 +32,7 @@ The first version acted on the Get. Most Gets come from addresses that are not v
 
 [The runs on real processes](regression.md#crowds) agree.
 
-**Costs.** The last crowd of a series makes its caches fetch one block in vain: `flash` cached 1,356 MB, about twice its crowd's block on every live node. A cached block is freed after 2 minutes without a read.
+**Costs.** The last crowd of a series makes its caches fetch one block in vain: `flash` cached 1,372 to 1,448 MB instead of 577 to 586. A cached block is freed after 2 minutes without a read.
 **Not solved:** the first crowd of a series, which `tip` sends during its warm-up, and a crowd for the newest unconfirmed block, whose successor is not known in time.
 
 ## The first crowd

@@ -87,3 +87,22 @@ Three runs each, in turns, with the columns and the machine of [the runs above](
 | 09c6d2d | 9.7 | **1.73** | **21.9 + 21.8**; 0% | 50; 284 | **1.36**, 1.21, 1.11; **2.65, 1.46**, 1.21 | **9.0** | **207**; 96.5 |
 
 Two figures got worse. A whole run, with its set-up, took 5,151 to 5,459 s of CPU, against 4,726 to 5,207. After the warm-up, nodes still lacked 11,288 to 15,482 near copies, against 3,484 to 11,864.
+
+## Crowds
+
+`flash --nodes 800 --blocks 2000 --duration 30s` and `tip --nodes 400 --blocks 300 --duration 40s`, on 32 cores that ran nothing else. `flash` has 30% of the nodes down, and `tip` none. The first two rows are single runs,
+and the last two alternated. No request failed or was wrong. Times are in ms.
+
+| Commit | `tip`: p99 of saved new blocks | `tip`: p99 of the warm-up | `flash`: p50 of the crowd | p99 | p99 of other blocks | MB cached |
+| --- | --- | --- | --- | --- | --- | --- |
+| Limit | 2,000 | | | 2,000 | 1,000 | |
+| 6ea45e3, the product of e161c7d | 1,999 | Not recorded | 2,745 | **4,552** | **4,016** | 895 |
+| [Caches follow the tip](crowds-at-the-tip.md), and read [only what they send](partial-reads.md) | 1,639 | Not recorded | 1,734 | **3,290** | **1,580** | 1,356 |
+| 07c30b2 | **2,430, 2,444, 2,363** | 4,178, 3,628, 4,038 | 1,773, 1,421, 1,481 | **3,092, 2,666, 2,951** | **1,557, 1,156, 1,281** | 582, 586, 577 |
+| 4f8c2d06, also with the client's state machine | 1,279, 1,390, 1,423 | 3,717, 4,431, 4,425 | 1,565, 1,336, 1,754 | **2,700, 2,537, 3,134** | **1,386, 1,163, 1,520** | 1,372, 1,389, 1,448 |
+
+The check of P3 over a whole run reported a violation in both runs of 6ea45e3, and in no other. The warm-up of `tip` has the first crowd, for which no cache is prepared.
+In the sampled runs of the first two rows, the machine was over 90% busy during every crowd of `flash` and most of `tip`. In all runs, the load generator's lag was 0.3 to 1.0 s at p99.
+
+**Half of the nodes at e161c7d,** once, on 4 cores: 36 nodes of each release with 10 Mbit/s, new blocks of 500 kB, and 25 fetches/s of which 60% were bunched at the tip. None of 1,256 failed or was wrong,
+and new blocks had a p99 of 1,188 ms. Caches of both releases filled, no slot lacked a block, and no node rejected another's data. With 30% then paused, wallets of both releases returned equal bytes in 50 of 50 reads.
