@@ -109,6 +109,8 @@ type pageList struct {
 	cursor int
 	// batchTime is the time of the first plan of the newest record.
 	batchTime timestamp
+	// isUrgent ends the batching, because the other holders count on a new holder for its share of the repair.
+	isUrgent bool
 }
 
 func newPageList(source recordLister, now time.Time) pageList {
@@ -192,7 +194,7 @@ func (l *pageList) newRecordState(distance uint64, isInherited bool, now timesta
 	planTime := now.addDuration(inheritedRecordDelay)
 	if !isInherited {
 		earliestTime := now.addDuration(newRecordDelay)
-		if l.batchTime <= now {
+		if l.batchTime <= now || l.isUrgent {
 			l.batchTime = earliestTime
 		} else if l.batchTime < earliestTime {
 			l.batchTime = l.batchTime.addDuration(newRecordBatchInterval)

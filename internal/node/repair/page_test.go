@@ -61,3 +61,16 @@ func TestPagesKeepHoldingsAcrossSplitsAndSlotReuse(t *testing.T) {
 		}
 	})
 }
+
+func TestNewRecordsArePlannedInBatchesUnlessUrgent(t *testing.T) {
+	for isUrgent, expected := range map[bool][]uint8{false: {10, 25, 20, 15, 10, 25}, true: {10, 10, 10, 10, 10, 10}} {
+		list := pageList{isUrgent: isUrgent}
+		var delays []uint8
+		for index := range expected {
+			delays = append(delays, list.newRecordState(0, false, timestamp(1+5*index)).firstPlanDelay)
+		}
+		if !slices.Equal(delays, expected) {
+			t.Errorf("with isUrgent %v, the delays are %v s, expected %v", isUrgent, delays, expected)
+		}
+	}
+}

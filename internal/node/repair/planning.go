@@ -50,6 +50,7 @@ func advanceDeadline(deadline *time.Time, instant time.Time) {
 // planPages plans the due pages in rotation, and sums the results of all pages.
 func (r *Repairer) planPages(current *pass) {
 	list := &r.pages
+	list.isUrgent = current.IsCutOff
 	for visitedCount := 0; visitedCount < len(list.pages) && current.cost < maxPassCost; visitedCount++ {
 		if !current.now.Before(list.pages[list.cursor].dueTime) {
 			r.planPage(current, list.cursor)
