@@ -47,6 +47,25 @@ When those stayed away, the following quarters of an hour had 124, 123, 63, 12, 
   The likely cause is that a small region's nodes asked each other for what none had yet. Starting at the owners, with the tile fetched separately, a similar mesh made 58,600 copies in 6 minutes, with 3 failures.
 - The lab did not wait for the copies. The first guess was that new nodes had too few round trips to call any peer far, and added probes for that. The cause was that the lab read only the last node's backlog, so the probes were removed.
 
+## Sweeps began late
+
+After the warm-up of `scenario production`, nodes still lacked 11,000 to 15,000 copies. A build that logged each sweep showed why. The first sweep began after 12 to 23 s, and then waited until every neighbor was measured.
+A far neighbor needs two round trips, a join has given most only one since [it sends fewer probes](background-cost.md), and the second went at the pace of announcements, 2 a second. That took 30 to 50 s with 140 nodes, and 85 to 130 s with 250.
+Until then a node has no scope, so it also misses the new blocks, and later sweeps them at 500 kB/s. The first guess, that an early sweep found nothing and doubled its interval, was wrong.
+
+Five near nodes at one bit of the distance exclude every record with that bit, so the other neighbors there need no probe. A sweep now skips them, and probes the rest closest first.
+
+| Devnet of 250 processes on `field`, 1,000 blocks, 3 cores; one run each | 1,000 copies made | 7,000 | Copies; nodes with any, at the end | Pings per node |
+| --- | --- | --- | --- | --- |
+| Before | 103 s | 133 s | 7,833; 124, at 193 s | 695 |
+| 40 probes at once every 5 s ("Measure only the neighbors that decide a node's near copies") | 43 s | 90 s | **12,084; 177**, and rising at 122 s | 593 |
+| One every 125 ms, and the old pace while timers are 5 ms late | 52 s | 92 s | 7,112; 124, at 153 s | 578 |
+
+The second row fetched copies that nobody needs. The likely cause is that bursts on a busy host made near peers look far. The slow pace had hidden that by outlasting the setup. Spreading and backing off were not measured apart.
+
+Not built: copying from the measured part of the neighborhood at once, which would fetch old blocks before new ones; and trusting one round trip, by which a node on saturated cores had 29 near neighbors instead of 9, and another 12 instead of 62.
+A node of a small region still needs 200 s for 5,000 records, at a sweep's 25 a second. The full-size scenario was not run.
+
 ## Open
 
 - A node advertises its whole scope while it fills, and when it has room only for recent blocks. A wallet then loses one near round trip.

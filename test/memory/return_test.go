@@ -52,20 +52,20 @@ func (m *member) waitUntilReconciled(b *testing.B) (endTime time.Time, metrics m
 	return endTime, metrics
 }
 
-// startHolders starts holderCount nodes with every record. It also returns a member that has not started.
-func startHolders(b *testing.B) (networkFile string, holders []*member, newcomer *member, recordCount int) {
+// startHolders starts count nodes with every record. It also returns a member that has not started.
+func startHolders(b *testing.B, count int) (networkFile string, holders []*member, newcomer *member, recordCount int) {
 	signers := commitmenttest.NewSigners(1)
 	networkFile = filepath.Join(b.TempDir(), devnet.NetworkFileName)
-	members := createMembers(b, signers.Network)[:holderCount+1]
+	members := createMembers(b, signers.Network)[:count+1]
 	if *executable == "" {
 		*executable = harness.BuildExecutable(b, "nuvola-lab")
 	}
 	for _, m := range members {
 		m.command = []string{cmp.Or(*peerExecutable, *executable), "node", "--link", *link}
 	}
-	holders = members[:holderCount]
-	newcomer = members[holderCount]
-	holders[holderCount-1].command[0] = *executable
+	holders = members[:count]
+	newcomer = members[count]
+	holders[count-1].command[0] = *executable
 	newcomer.command[0] = *executable
 	for _, m := range holders[:survivorCount] {
 		signers.Network.Bootnodes = append(signers.Network.Bootnodes, m.Bootnode)
@@ -81,7 +81,7 @@ func startHolders(b *testing.B) (networkFile string, holders []*member, newcomer
 
 // BenchmarkReturningNode measures all traffic of a node from its start until its last inquiry in either direction.
 func BenchmarkReturningNode(b *testing.B) {
-	networkFile, holders, _, recordCount := startHolders(b)
+	networkFile, holders, _, recordCount := startHolders(b, holderCount)
 	returning := holders[holderCount-1]
 	returning.process.Signal(syscall.SIGKILL)
 	time.Sleep(*absence)
@@ -100,7 +100,7 @@ func BenchmarkReturningNode(b *testing.B) {
 
 // BenchmarkJoiningNode measures how fast an empty node receives every record.
 func BenchmarkJoiningNode(b *testing.B) {
-	networkFile, _, newcomer, recordCount := startHolders(b)
+	networkFile, _, newcomer, recordCount := startHolders(b, holderCount-1) // Then each node owns every record.
 	startTime := time.Now()
 	startMembers(b, networkFile, []*member{newcomer}, 0)
 	copyCount := observeRepair(b, []*member{newcomer}, recordCount)
