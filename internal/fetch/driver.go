@@ -170,7 +170,8 @@ func (d *driver) waitForInput(timer *time.Timer, leaseChanged <-chan struct{}) (
 		} else {
 			d.stepMachine(control.Canceled{Err: context.Canceled})
 		}
-		d.endpoint.Lifetime = nil
+		d.endpoint.Release()
+		d.endpoint = Endpoint{}
 	case <-d.ctx.Done():
 		d.stepMachine(control.Canceled{Err: d.ctx.Err()})
 	}
@@ -321,6 +322,7 @@ func (d *driver) performAction(action control.Action) {
 			d.nodePiece.stepLookup(lookup.BackoffEnded{})
 		}
 	case control.ResolveSeeds:
+		d.hasResolvedSeeds = d.hasResolvedSeeds && !action.RepeatsQueries
 		d.resolveSeeds()
 	case control.AskEntriesForNodes:
 		go func() {

@@ -148,8 +148,9 @@ func (s *Session) findClaimDueTime(now time.Time) (dueTime time.Time) {
 	return dueTime
 }
 
-// countClaimingNodes counts the voters whose lease is being requested, and those of them whose lease is not late.
-func (s *Session) countClaimingNodes(now time.Time) (count, timelyCount int) {
+// countClaimingNodes counts two kinds of voters whose lease is being requested: those whose reply has verified under
+// the client's signers, and those whose lease is not late.
+func (s *Session) countClaimingNodes(now time.Time) (agreeingCount, timelyCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var voters []string
@@ -158,11 +159,14 @@ func (s *Session) countClaimingNodes(now time.Time) (count, timelyCount int) {
 			continue
 		}
 		voters = append(voters, claim.getVoter())
+		if !claim.needsHold {
+			agreeingCount++
+		}
 		if claim.dueTime.After(now) {
 			timelyCount++
 		}
 	}
-	return len(voters), timelyCount
+	return agreeingCount, timelyCount
 }
 
 func (s *Session) postponeClaims(now time.Time, duration time.Duration) {

@@ -139,7 +139,10 @@ type StopSearch struct{ Search }
 type EndBackoff struct{}
 
 // ResolveSeeds passes the seeds of the network file to the searches on RouteNodes.
-type ResolveSeeds struct{}
+type ResolveSeeds struct {
+	// RepeatsQueries asks the name servers even if the fetch has done so.
+	RepeatsQueries bool
+}
 
 // AskEntriesForNodes passes them the nodes that an entry node lists. Report its end with Session.EndNodeQuery.
 type AskEntriesForNodes struct{}

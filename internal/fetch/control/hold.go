@@ -195,8 +195,8 @@ func (m *Machine) seekQuorum(now time.Time, held *hold, lacksLease bool) time.Ti
 	if held.route == RouteEntries || m.nodesErr != nil {
 		m.startQuorumSearch(now, held, entrySearch)
 	}
-	// A quorum that claims a higher lease could have voted instead. So a search for other nodes would stop no forger,
-	// and would only add to the overload that delays the lease.
+	// A quorum that claims a higher lease, and shows the same signers, could have voted instead. So a search for other
+	// nodes would stop no forger, and would only add to the overload that delays the lease.
 	if claimCount, _ := m.config.Session.countClaimingNodes(now); claimCount >= lookup.QuorumSize {
 		return time.Time{}
 	}

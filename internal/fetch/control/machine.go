@@ -94,6 +94,8 @@ type Machine struct {
 	running  []Search
 	// nodesErr is set once RouteNodes has failed locally.
 	nodesErr error
+	// wasSuspended is true from a pause of suspensionDelay until the next failure of RouteNodes, which it excuses.
+	wasSuspended bool
 	// maxPause is the longest Paused.Duration.
 	maxPause time.Duration
 
@@ -173,6 +175,8 @@ func (m *Machine) advance(now time.Time) time.Time {
 	}
 	for !m.isFinished {
 		switch current := &m.attempt; {
+		case m.sequence.isSelected && m.sequence.generation < m.lease.Generation:
+			m.restartSequence(now)
 		case current.generation > 0 && current.generation < m.lease.Generation:
 			m.repeatAttempt(now)
 		case current.hold != nil:
@@ -233,6 +237,9 @@ func (m *Machine) handlePause(now time.Time, duration time.Duration) {
 	m.attempt.routes.isHostLate = m.attempt.routes.isHostLate || duration > maxLateness
 	if m.followsLeases() {
 		m.config.Session.postponeClaims(now, duration)
+	}
+	if duration >= suspensionDelay {
+		m.handleSuspension()
 	}
 	if held := m.attempt.hold; held != nil {
 		held.postpone(now, duration)

@@ -22,6 +22,8 @@ const (
 	stallDelay = lookup.QueryTimeout + 500*time.Millisecond
 	// After a pause above maxLateness, the host's own lack of CPU explains a silence, and no sweep starts.
 	maxLateness = 100 * time.Millisecond
+	// A pause of suspensionDelay can make DNS queries time out, and lets the system break the socket.
+	suspensionDelay = 2 * time.Second
 	// silentSeedDelay after its first fetch, a client without any answer sweeps beside seeds and entry nodes too.
 	// It exceeds the default timeout.
 	silentSeedDelay = 5 * stallDelay
@@ -310,7 +312,21 @@ func (m *Machine) recordWinner(now time.Time, route Route) {
 	}
 }
 
+// handleSuspension gives the socket and the name servers another attempt.
+func (m *Machine) handleSuspension() {
+	m.wasSuspended = true
+	m.nodesErr = nil
+	if r := &m.attempt.routes; !r.resolveTime.IsZero() && !r.hasSeedAddress {
+		m.addAction(ResolveSeeds{RepeatsQueries: true})
+	}
+}
+
 func (m *Machine) handleNodeFailure(now time.Time, err error) {
+	if m.wasSuspended {
+		m.wasSuspended = false
+		m.startAttempt(now, m.attempt.key, true)
+		return
+	}
 	m.nodesErr = err
 	m.stopSearches(func(search Search) bool { return search.Route == RouteNodes })
 	m.attempt.routes.wakeTime = now

@@ -35,6 +35,8 @@ type sequence struct {
 	// isSelected is true if the fetch has taken block number from the newest checkpoint.
 	isSelected bool
 	number     uint64
+	// generation is that of the signers of that checkpoint.
+	generation int
 	// piece is the outcome that stageProof checks.
 	piece Outcome
 	// head has the newest checkpoint among the latest headers that nodes have sent, or is nil.
@@ -67,6 +69,14 @@ func (m *Machine) startSequence(now time.Time) {
 	default:
 		m.startAttempt(now, s.key, false)
 	}
+}
+
+// restartSequence discards a selection whose signers are no longer current.
+func (m *Machine) restartSequence(now time.Time) {
+	m.sequence = sequence{}
+	m.config.Earlier = nil
+	m.deadline.allowRecovery(now)
+	m.startSequence(now)
 }
 
 func (m *Machine) isReusable(evidence *content.Evidence) bool {
@@ -160,6 +170,7 @@ func (m *Machine) setSelection(number uint64) {
 	s := &m.sequence
 	s.stage = stagePiece
 	s.isSelected = true
+	s.generation = m.lease.Generation
 	s.number = number
 	s.key.Reference = content.ByNumber(number)
 	if hash, isUnconfirmed := m.config.Memory.GetNewestCheckpoint().GetUnconfirmedHash(number); isUnconfirmed {
