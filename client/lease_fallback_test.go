@@ -21,7 +21,9 @@ func TestEntryNodesSupplyTheLeaseThatAQuorumClaimsOnceUDPIsBlocked(t *testing.T)
 		var isBlocked atomic.Bool
 		wrapSocket := mesh.NewSocketWrapper(mesh.AllocateHost())
 		reader, err := client.New(mesh.Config, client.Options{
-			WrapSocket: func(socket client.Socket) client.Socket { return blockableSocket{wrapSocket(socket), &isBlocked} },
+			WrapSocket: func(socket client.Socket) client.Socket {
+				return blockableSocket{wrapSocket(socket), &isBlocked}
+			},
 			HTTPClient: &http.Client{Transport: m},
 		})
 		testmesh.RequireNoError(t, err)

@@ -31,7 +31,7 @@ const (
 	entriesHang = -1
 	// maxFetchTime is the default timeout, its one extension after an outage, and the wait for a quorum.
 	maxFetchTime = client.DefaultTimeout + 5*time.Second + 3*time.Second
-	// maxRequestsPerFetch covers both routes and all attempts. A request for each round trip to the forger would be 500.
+	// maxRequestsPerFetch covers both routes and all attempts. One for each round trip would be 500.
 	maxRequestsPerFetch = 100
 	// lingerTime covers the requests for leases and for contacts, which outlive a fetch.
 	lingerTime = 15 * time.Second

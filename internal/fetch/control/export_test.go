@@ -1,0 +1,4 @@
+package control
+
+// GetTrialCount returns the number of fetches that try HTTPS.
+func (s *Session) GetTrialCount() int { return s.trialCount }
