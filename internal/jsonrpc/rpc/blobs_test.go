@@ -136,6 +136,14 @@ func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
 		if elapsed := time.Since(startTime); elapsed > time.Second || !strings.Contains(reply, fmt.Sprintf(`"%#x"`, price)) {
 			t.Errorf("got %.200s after %v, expected receipts with the price %#x within 1 s", reply, elapsed, price)
 		}
+		// Without a later fork in the config, nothing confirms its schedule.
+		startTime = time.Now()
+		request := createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))
+		reply = serveRequest(createHandler(t, fetcher, Options{}), request).Body.String()
+		if elapsed := time.Since(startTime); elapsed > time.Second ||
+			!strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
+			t.Errorf("got %.200s after %v, expected receipts without blobGasPrice within 1 s", reply, elapsed)
+		}
 	})
 }
 
