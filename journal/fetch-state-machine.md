@@ -15,7 +15,7 @@ three detectors of pauses (F265), and a limit on concurrent starts that only UDP
 | What is a pause? | A late timer restarts a wait, twice at most; or the clocks stop | They stop. A hold wakes every 50 ms, so it misses at most that much of a pause, and a host that is always late still finishes |
 | Who asks for a missing quorum? | The lookup of the piece, or a second one | Its near replacements first, and then a second one with a free first wave. In one lookup, a forger's false referrals would use up the tokens for honest peers |
 | One budget for all searches? | Yes, or only for the piece | Only for the piece, for the same reason. The first version charged the quorum's searches to it too |
-| A claimed lease that does not arrive | Count the claim after its timeout, or stop searching | The search stops once 3 subnets claim one. They could have voted instead, so no forger gains. Counting them would record a quorum for an hour against a known higher lease |
+| A claimed lease that does not arrive | Count the claim after its timeout, or stop searching | The search stops once 3 subnets claim one and show the outcome's own checkpoint. If one is honest, the outcome is right, and liars could have voted instead. Counting them would record a quorum for an hour against a known higher lease |
 
 `gatewayclient.Operation` has no loop or timer any more, but still starts its own requests, so it is not free of I/O. The sweep of the bootnodes and a request for a lease outlive their fetch: the machine decides when they start, and they run in a goroutine.
 The queue in front of a fetch, `startPacer`, still polls.
@@ -38,7 +38,7 @@ The events, actions and driver are new lines, and the rewritten part has one sta
 
 | | Cause | What closed it |
 | --- | --- | --- |
-| F145 | Each answer of the quorum's lookup earned a token, and each claim three requests | No search beside 3 claims, no token for an answer that does not count, and 2 requests to all but the first claimant: about 130 requests to at most 22 |
+| F145 | Each answer of the quorum's lookup earned a token, and each claim three requests | No search beside 3 claims with the same checkpoint, no token for an answer that does not count, and 2 requests to all but the first claimant: about 130 requests to at most 22 |
 | F152, F372 | Any handshake prolonged the wait, also of a peer that had answered or refused | Only that of a peer that has not responded does |
 | F153 | The quorum's handshakes followed the piece, and the last connection was opened at a random time | They start at the piece's first handshake, and one connection is opened 2 s before the deadline. The first change alone did not pass the test |
 | F253 | No limit on starts over HTTPS, and hedges that lengthened the queue | The pacer precedes both routes. That alone still failed 243 to 267 of 300 headers. None fails once a request is not overdue while earlier ones complete |
@@ -67,6 +67,9 @@ Not closed:
 
 The tests of a reorganization during a transfer wrapped a route. They now cause it from the trace event of the verified block.
 
-## Wrong guess
+## Wrong guesses
+
+I stopped the search at any 3 claims, having thought only of claimants that lie. Honest ones are evidence of a revocation: with their lease requests lost, one forger won although entry nodes worked (F462).
+Claims that verify under the client's signers were still too weak, because an honest node can have the revoking lease and the last real checkpoint of the old signers.
 
 Replies that arrive during a hold now teach the client near peers. I let them update the estimate of the downlink too, and a block behind a deep queue then took 820 kB for 75.

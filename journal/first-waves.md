@@ -47,3 +47,7 @@ Evidence cannot be kept longer either, because a checkpoint counts for 1 s.
 
 **A late holder costs one round trip and 50 ms.** In virtual time on 240 nodes with the reference link, 30% down, and 8% of the nodes delaying half of their requests by 0.1 to 2 s, old bodies of 60 kB took 279 ms at p50, 415 at p99 and 439 at p99.9.
 The traced slow fetches had either lost one wave, or left their first holder 130 to 165 ms after its credit. An earlier switch could gain at most the 50 ms. That model does not reproduce the p99 of 984 ms on 20,000 nodes: its first referral names the owners, and no node stops in the middle of a credit.
+With 8 copies on 160 nodes, and a constant delay for each late node, the p99 was 480 ms, and the slowest 2% spent 351 ms in the lookup and 135 in the transfer. Leaving a late first holder for a prompt one that answers after it would have saved
+about 45 to 120 ms in 3 of 12 traced slow fetches, for a second copy of the payload. It was not built.
+
+**A first wave of 3 in place of 4** would be silent in 2.7% of the fetches in place of 0.8%, with 30% down, and each such wave costs 130 ms. That moves the p99, so the width stays.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -26,13 +27,16 @@ type Claim struct {
 	askTime time.Time
 	// needsHold is true if the reply cannot be used without the lease.
 	needsHold bool
-	startTime time.Time
+	// checkpoint is that of the reply, if it has verified under the client's signers.
+	checkpoint *commitment.Checkpoint
+	startTime  time.Time
 	// dueTime is when the answer to the first request is late, and releaseTime when outcomes stop waiting for it.
 	dueTime, releaseTime time.Time
 }
 
 func newClaim(answer Answered) *Claim {
 	claim := &Claim{Peer: answer.Peer, Version: answer.LeaseVersion, needsHold: answer.NeedsLease}
+	claim.checkpoint = answer.Evidence.Checkpoint
 	if !answer.MayBeCached {
 		claim.askTime = answer.AskTime
 	}
@@ -148,25 +152,22 @@ func (s *Session) findClaimDueTime(now time.Time) (dueTime time.Time) {
 	return dueTime
 }
 
-// countClaimingNodes counts two kinds of voters whose lease is being requested: those whose reply has verified under
-// the client's signers, and those whose lease is not late.
-func (s *Session) countClaimingNodes(now time.Time) (agreeingCount, timelyCount int) {
+// countClaimingNodes counts the voters among the nodes whose lease is being requested, with a claim that isCounted.
+func (s *Session) countClaimingNodes(isCounted func(*Claim) bool) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var voters []string
+	count := 0
 	for _, claim := range s.claims {
 		if claim.Peer.EntryCount > 0 || slices.Contains(voters, claim.getVoter()) {
 			continue
 		}
 		voters = append(voters, claim.getVoter())
-		if !claim.needsHold {
-			agreeingCount++
-		}
-		if claim.dueTime.After(now) {
-			timelyCount++
+		if isCounted(claim) {
+			count++
 		}
 	}
-	return agreeingCount, timelyCount
+	return count
 }
 
 func (s *Session) postponeClaims(now time.Time, duration time.Duration) {

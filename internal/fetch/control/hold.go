@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -28,6 +29,8 @@ const (
 type hold struct {
 	outcome Outcome
 	route   Route
+	// checkpoint is that of the outcome's evidence, or for an error the newest one at its time. It may be nil.
+	checkpoint *commitment.Checkpoint
 	// needsLease is true if the outcome rests on the signers.
 	needsLease bool
 	// needsCheckpoints is true if a newer checkpoint could have replaced the block.
@@ -70,6 +73,10 @@ func (m *Machine) startHold(now time.Time, route Route, outcome Outcome) {
 			held.outcome = Outcome{Err: err} // A higher lease may yet revoke those signers.
 		}
 		piece := held.outcome.Piece
+		held.checkpoint = m.config.Memory.GetNewestCheckpoint()
+		if piece != nil {
+			held.checkpoint = outcome.Evidence.Checkpoint
+		}
 		held.needsLease = isSignedOutcome(held.outcome.Err) && (piece == nil || !m.isUnderRoot(piece))
 		held.waitsForAllClaims = m.attempt.needsLeaseQuorum
 		held.needsCheckpoints = piece != nil && !piece.Finalized && m.sequence.needsCheckpointQuorum()
@@ -121,14 +128,29 @@ func (m *Machine) CountMissingAnswers(now time.Time) int {
 		return 0
 	}
 	count := max(m.countMissing(now))
-	if count == 0 {
+	if count == 0 || m.isOutcomeShownByClaims() {
 		return 0
 	}
-	claimCount, timelyCount := m.config.Session.countClaimingNodes(now)
-	if claimCount >= lookup.QuorumSize {
-		return 0
-	}
+	timelyCount := m.config.Session.countClaimingNodes(func(claim *Claim) bool { return claim.dueTime.After(now) })
 	return max(count-timelyCount, 0)
+}
+
+// isOutcomeShownByClaims reports whether a quorum claims a higher lease, and shows the very checkpoint on which the
+// held outcome rests. If one of those nodes is honest, the outcome is right. Otherwise they could have voted instead.
+// So a search for other peers would stop no forger, and would only add to the overload that delays the lease.
+func (m *Machine) isOutcomeShownByClaims() bool {
+	held := m.attempt.hold
+	if held == nil || !isSameChain(held.checkpoint, m.config.Memory.GetNewestCheckpoint()) {
+		return false
+	}
+	isSame := func(claim *Claim) bool { return isSameChain(claim.checkpoint, held.checkpoint) }
+	return m.config.Session.countClaimingNodes(isSame) >= lookup.QuorumSize
+}
+
+// isSameChain reports whether both checkpoints exist, and commit to the same blocks.
+func isSameChain(a, b *commitment.Checkpoint) bool {
+	return a != nil && b != nil && a.Size == b.Size && a.Root == b.Root &&
+		a.PendingCount == b.PendingCount && a.PendingRoot == b.PendingRoot && slices.Equal(a.Unconfirmed, b.Unconfirmed)
 }
 
 // advanceHold returns when to call it again, or zero after a transition.
@@ -195,9 +217,7 @@ func (m *Machine) seekQuorum(now time.Time, held *hold, lacksLease bool) time.Ti
 	if held.route == RouteEntries || m.nodesErr != nil {
 		m.startQuorumSearch(now, held, entrySearch)
 	}
-	// A quorum that claims a higher lease, and shows the same signers, could have voted instead. So a search for other
-	// nodes would stop no forger, and would only add to the overload that delays the lease.
-	if claimCount, _ := m.config.Session.countClaimingNodes(now); claimCount >= lookup.QuorumSize {
+	if m.isOutcomeShownByClaims() {
 		return time.Time{}
 	}
 	if held.fallbackTime.IsZero() && now.Before(held.timeoutTime) {
