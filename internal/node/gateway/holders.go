@@ -49,7 +49,7 @@ func (s *holderSearch) addContact(now time.Time, contact wire.Contact, roundTrip
 	}
 	s.asked = append(s.asked, contact)
 	s.pendingCount++
-	answerTime := now.Add(cmp.Or(roundTrip, maxHolderRoundTrip) + answerJitter)
+	answerTime := now.Add(2*cmp.Or(roundTrip, maxHolderRoundTrip) + answerJitter) // An address may need validation.
 	duration := max(answerTime.Sub(s.startTime), s.deadline.Sub(s.startTime))
 	s.deadline = s.startTime.Add(min(duration, maxSearchTime))
 	return true

@@ -16,6 +16,10 @@ const (
 	// Above maxLossShare, the floor itself probably overflows a short queue or a policer.
 	// A weak radio loses 2%, and up to 8% by chance in 4 round trips.
 	maxLossShare = 0.12
+	// A path below maxNearRoundTrip has no cellular link. It starts with twice quic-go's
+	// initial window, which saves a round trip: three holders then fill a wifi link at once.
+	maxNearRoundTrip  = 60 * time.Millisecond
+	nearInitialWindow = 80_000
 )
 
 // sendProgress is the state of a connection's sender at one time. The byte counts are cumulative.
@@ -29,6 +33,15 @@ type progressStep struct {
 	sendProgress
 	// deliveryRate is the acknowledged bytes per second during the round trip that ends with this step.
 	deliveryRate float64
+}
+
+// getInitialWindow returns the least window of a connection that has yet to send its first one, or else 0.
+func (p sendProgress) getInitialWindow() int64 {
+	isNear := p.minRoundTrip > 0 && p.minRoundTrip < maxNearRoundTrip
+	if isNear && p.lostBytes == 0 && p.ackedBytes < nearInitialWindow/2 {
+		return nearInitialWindow
+	}
+	return 0
 }
 
 // windowFloor computes the least congestion window of a connection: the bytes that its path has recently

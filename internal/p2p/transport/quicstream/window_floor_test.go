@@ -35,3 +35,18 @@ func TestWindowFloorFollowsDeliveryRate(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyNewNearConnectionsWithoutLossGetTheLargerInitialWindow(t *testing.T) {
+	const near = 40 * time.Millisecond
+	for progress, expected := range map[sendProgress]int64{
+		{minRoundTrip: near, ackedBytes: 3000}:   nearInitialWindow,
+		{minRoundTrip: 80 * time.Millisecond}:    0,
+		{minRoundTrip: near, lostBytes: 1}:       0,
+		{minRoundTrip: near, ackedBytes: 50_000}: 0,
+		{}:                                       0,
+	} {
+		if actual := progress.getInitialWindow(); actual != expected {
+			t.Errorf("%+v: the initial window is %d, expected %d", progress, actual, expected)
+		}
+	}
+}

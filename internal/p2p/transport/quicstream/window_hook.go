@@ -39,13 +39,14 @@ func (h *windowHook) RecordEvent(event qlogwriter.Event) {
 		return
 	}
 	stats := conn.ConnectionStats()
-	floor := h.floor.updateSize(sendProgress{
+	progress := sendProgress{
 		time:            time.Now(),
 		ackedBytes:      int64(stats.BytesSent-stats.BytesLost) - int64(metrics.BytesInFlight),
 		lostBytes:       int64(stats.BytesLost),
 		minRoundTrip:    stats.MinRTT,
 		latestRoundTrip: stats.LatestRTT,
-	})
+	}
+	floor := max(h.floor.updateSize(progress), progress.getInitialWindow())
 	if floor > int64(metrics.CongestionWindow) {
 		setCongestionWindow(conn, floor)
 	}
