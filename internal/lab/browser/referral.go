@@ -27,16 +27,21 @@ type gatewaySession struct {
 func (s gatewaySession) SendRequest(
 	ctx context.Context, request gatewayclient.Request,
 ) (gatewayclient.Response, error) {
+	return s.set.sendReferable(ctx, s.session, s.conn.ConnectionStats().MinRTT <= maxReferringRoundTrip, request)
+}
+
+func (s *sessionSet) sendReferable(
+	ctx context.Context, connection gatewayclient.Connection, isNear bool, request gatewayclient.Request,
+) (gatewayclient.Response, error) {
 	query := getPayloadQuery(ctx)
 	request = query.observeProgress(request)
-	maxHolderCount := maxDelayingHandshakeCount - s.set.dialer.countDelayingHandshakes()
+	maxHolderCount := maxDelayingHandshakeCount - s.dialer.countDelayingHandshakes()
 	isWholePiece := request.SizeLimit > gatewayclient.MaxControlSize && !strings.Contains(request.Path, "/from/")
-	isNear := s.conn.ConnectionStats().MinRTT <= maxReferringRoundTrip
 	if query == nil || query.hasReferral.Load() || !isWholePiece || !isNear || maxHolderCount <= 0 {
-		return s.session.SendRequest(ctx, request)
+		return connection.SendRequest(ctx, request)
 	}
 	request.Path += "/nonce/" + gateway.ReferralNonce
-	response, err := s.session.SendRequest(ctx, request)
+	response, err := connection.SendRequest(ctx, request)
 	if err != nil || response.Status != gateway.StatusReferral {
 		return response, err
 	}
@@ -49,7 +54,7 @@ func (s gatewaySession) SendRequest(
 		return response, fmt.Errorf("referral has %d holders for %d bytes", len(referral.Holders), referral.PayloadSize)
 	}
 	referral.Holders = referral.Holders[:min(len(referral.Holders), maxHolderCount)]
-	body, err := s.set.downloadStripes(ctx, query.kind, referral, request.OnProgress)
+	body, err := s.downloadStripes(ctx, query.kind, referral, request.OnProgress)
 	// As with a cache, invalid bytes are no proof against the gateway.
 	return gatewayclient.Response{Status: http.StatusOK, Body: body, MayBeCached: true}, err
 }
