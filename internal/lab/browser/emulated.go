@@ -42,16 +42,15 @@ type EmulatedPage struct {
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
 func NewEmulatedPage(config *network.Config, httpClient *http.Client, socket transport.Socket) *EmulatedPage {
 	pool := gatewayclient.NewPool(config.EntryURLs, httpClient)
-	sessions := newSessionSet(pool, socket)
 	for _, entry := range pool.RankPeers() {
-		entry.Connection = entryConnection{entry.Connection, sessions}
+		entry.Connection = entryConnection{entry.Connection}
 	}
 	signers := commitment.NewPolicyTracker(config.Policy(), nil)
 	quorum := newLeaseQuorum(signers, pool)
 	pool.SendProbe = quorum.sendProbe
 	pool.WideProbeCount = wideProbeCount
 	anchor := content.TrustLeasedSigners(signers, time.Now)
-	return &EmulatedPage{quorum: quorum, anchor: anchor, pool: pool, sessions: sessions}
+	return &EmulatedPage{quorum: quorum, anchor: anchor, pool: pool, sessions: newSessionSet(pool, socket)}
 }
 
 var errAbsent = errors.Join(client.ErrNotYetAvailable, client.ErrNotFound)

@@ -57,27 +57,9 @@ func (q *payloadQuery) observeProgress(request gatewayclient.Request) gatewaycli
 	return request
 }
 
-// entryConnection is the connection to an entry node, which may refer too.
-type entryConnection struct {
-	gatewayclient.Connection
-	set *sessionSet
-}
+// entryConnection is the connection to an entry node, which never refers.
+type entryConnection struct{ gatewayclient.Connection }
 
 func (c entryConnection) SendRequest(ctx context.Context, request gatewayclient.Request) (gatewayclient.Response, error) {
-	return c.set.sendReferable(ctx, referralFilter{c.Connection}, true, request)
-}
-
-// referralFilter reports no progress for a referral, whose body is a JSON object.
-type referralFilter struct{ gatewayclient.Connection }
-
-func (f referralFilter) SendRequest(ctx context.Context, request gatewayclient.Request) (gatewayclient.Response, error) {
-	if onProgress := request.OnProgress; onProgress != nil {
-		var firstByte []byte
-		request.OnProgress = func(data []byte, size int64) {
-			if firstByte = append(firstByte, data[0])[:1]; firstByte[0] != '{' {
-				onProgress(data, size)
-			}
-		}
-	}
-	return f.Connection.SendRequest(ctx, request)
+	return c.Connection.SendRequest(ctx, getPayloadQuery(ctx).observeProgress(request))
 }

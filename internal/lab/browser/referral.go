@@ -27,21 +27,16 @@ type gatewaySession struct {
 func (s gatewaySession) SendRequest(
 	ctx context.Context, request gatewayclient.Request,
 ) (gatewayclient.Response, error) {
-	return s.set.sendReferable(ctx, s.session, s.conn.ConnectionStats().MinRTT <= maxReferringRoundTrip, request)
-}
-
-func (s *sessionSet) sendReferable(
-	ctx context.Context, connection gatewayclient.Connection, isNear bool, request gatewayclient.Request,
-) (gatewayclient.Response, error) {
 	query := getPayloadQuery(ctx)
 	request = query.observeProgress(request)
-	maxHolderCount := maxDelayingHandshakeCount - s.dialer.countDelayingHandshakes()
+	maxHolderCount := maxDelayingHandshakeCount - s.set.dialer.countDelayingHandshakes()
 	isWholePiece := request.SizeLimit > gatewayclient.MaxControlSize && !strings.Contains(request.Path, "/from/")
+	isNear := s.conn.ConnectionStats().MinRTT <= maxReferringRoundTrip
 	if query == nil || query.hasReferral.Load() || !isWholePiece || !isNear || maxHolderCount <= 0 {
-		return connection.SendRequest(ctx, request)
+		return s.session.SendRequest(ctx, request)
 	}
 	request.Path += "/nonce/" + gateway.ReferralNonce
-	response, err := connection.SendRequest(ctx, request)
+	response, err := s.session.SendRequest(ctx, request)
 	if err != nil || response.Status != gateway.StatusReferral {
 		return response, err
 	}
@@ -54,7 +49,7 @@ func (s *sessionSet) sendReferable(
 		return response, fmt.Errorf("referral has %d holders for %d bytes", len(referral.Holders), referral.PayloadSize)
 	}
 	referral.Holders = referral.Holders[:min(len(referral.Holders), maxHolderCount)]
-	body, err := s.downloadStripes(ctx, query.kind, referral, request.OnProgress)
+	body, err := s.set.downloadStripes(ctx, query.kind, referral, request.OnProgress)
 	// As with a cache, invalid bytes are no proof against the gateway.
 	return gatewayclient.Response{Status: http.StatusOK, Body: body, MayBeCached: true}, err
 }
