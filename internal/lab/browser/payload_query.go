@@ -60,6 +60,8 @@ func (q *payloadQuery) observeProgress(request gatewayclient.Request) gatewaycli
 // entryConnection is the connection to an entry node, which never refers.
 type entryConnection struct{ gatewayclient.Connection }
 
-func (c entryConnection) SendRequest(ctx context.Context, request gatewayclient.Request) (gatewayclient.Response, error) {
+func (c entryConnection) SendRequest(
+	ctx context.Context, request gatewayclient.Request,
+) (gatewayclient.Response, error) {
 	return c.Connection.SendRequest(ctx, getPayloadQuery(ctx).observeProgress(request))
 }

@@ -48,7 +48,9 @@ func TestPageDownloadsFromHoldersAndFallsBackToTheRelay(t *testing.T) {
 		}
 		history := testmesh.NewSegmentedLedger(t, mesh.Signers, 1, 1, 1_000_000)
 		position := history.Records[0].ID().Position()
-		slices.SortFunc(nodes, func(a, b *testmesh.Node) int { return cmp.Compare(a.Position^position, b.Position^position) })
+		slices.SortFunc(nodes, func(a, b *testmesh.Node) int {
+			return cmp.Compare(a.Position^position, b.Position^position)
+		})
 		for _, owner := range nodes[:network.SavedCopies] {
 			owner.StoreRecordsBesideRepair(history.State, history.Records...)
 		}
@@ -97,7 +99,8 @@ func TestPageDownloadsFromHoldersAndFallsBackToTheRelay(t *testing.T) {
 			testmesh.RequireNoError(t, err)
 			testmesh.RequireEqual(t, "whether the body is right", bytes.Equal(piece.Body, history.Blocks[0].Body), true)
 			t.Logf("%d holders blocked: %v, and the gateways received %d bytes", len(blocked), duration, relayedSize)
-			if isRelayed := relayedSize > len(piece.Body)/10; isRelayed != test.isRelayed || duration > test.maxDuration {
+			isRelayed := relayedSize > len(piece.Body)/10
+			if isRelayed != test.isRelayed || duration > test.maxDuration {
 				t.Errorf("expected %+v", test)
 			}
 			testmesh.RequireNoError(t, page.Close())

@@ -54,7 +54,8 @@ func TestReferralAndStripesFormTheRelayedReply(t *testing.T) {
 	for step := 1; step <= gateway.MaxHolderCount; step++ {
 		var stripes [][][]byte
 		for first := range step {
-			stripe := requireStatus(holder, gateway.FormatStripePath(content.KindBlock, referral.BlockHash, first, step), 200)
+			path := gateway.FormatStripePath(content.KindBlock, referral.BlockHash, first, step)
+			stripe := requireStatus(holder, path, http.StatusOK)
 			stripes = append(stripes, slices.Collect(slices.Chunk(stripe, gateway.ChunkSize)))
 		}
 		joined := slices.Clone([]byte(referral.Prefix))

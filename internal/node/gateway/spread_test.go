@@ -22,7 +22,8 @@ func TestPeerSampleHasSmallRegionsAndAtMostHalfOfChosenDistances(t *testing.T) {
 			}
 			return 30 * time.Millisecond
 		})
-		return len(slices.DeleteFunc(sample, func(contact wire.Contact) bool { return int(contact.Position) >= rareCount }))
+		isCommon := func(contact wire.Contact) bool { return int(contact.Position) >= rareCount }
+		return len(slices.DeleteFunc(sample, isCommon))
 	}
 	if count := countSampled(3, func(int) time.Duration { return 220 * time.Millisecond }); count != 3 {
 		t.Errorf("the sample has %d of the 3 nodes of a small region", count)

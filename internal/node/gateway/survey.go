@@ -112,7 +112,9 @@ func (s *Survey) renewPeers(ctx context.Context) {
 // spreadByDistance returns sampledPeerCount of candidates, which are in random order. Every second one is from the
 // distance that the result has least of, so that a page in a small region finds a near node. The others ignore
 // distances, because a peer can choose its own by answering late.
-func spreadByDistance(candidates []routing.Peer, getRoundTrip func(*routing.Peer) time.Duration) (sample []wire.Contact) {
+func spreadByDistance(
+	candidates []routing.Peer, getRoundTrip func(*routing.Peer) time.Duration,
+) (sample []wire.Contact) {
 	bandSizes := make(map[time.Duration]int)
 	getBand := func(index int) time.Duration { return getRoundTrip(&candidates[index]) / distanceBandWidth }
 	for len(sample) < sampledPeerCount && len(candidates) > 0 {

@@ -199,7 +199,8 @@ test('a second subscription starts with neither a replaced nor a stale head', as
 test('a polled latest block is not returned once the lease has expired', async (t) => {
   const ledger = new Ledger();
   const expiryTime = ledger.time + 5000;
-  const client = await createClient(Array<RequestListener>(3).fill(ledger.serveRequest), { now: () => ledger.time, timeoutMs: 1000 }, { expiryTime });
+  const gateways = Array<RequestListener>(3).fill(ledger.serveRequest);
+  const client = await createClient(gateways, { now: () => ledger.time, timeoutMs: 1000 }, { expiryTime });
   t.after(() => client.close());
   await new Promise((resolve) => client.subscribeHeads(resolve));
   assert.equal((await client.fetchPiece('header', 'latest')).number, 5);

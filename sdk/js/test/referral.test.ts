@@ -5,11 +5,12 @@ import { RLP } from '@ethereumjs/rlp';
 import fc from 'fast-check';
 
 import { encodeHex } from '../src/bytes.js';
-import type { NuvolaClient } from '../src/index.js';
+import { InvalidInputError, type NuvolaClient } from '../src/index.js';
 import { Body } from '../src/mesh/body.js';
 import type { GatewayRequest, GatewayResponse } from '../src/mesh/connection.js';
 import type { SessionAddress } from '../src/mesh/directory.js';
 import { Peer } from '../src/mesh/peer.js';
+import { decodeReferral } from '../src/mesh/referral.js';
 import { Session } from '../src/mesh/session.js';
 import { CHUNK_SIZE, StripePlan } from '../src/mesh/stripe-plan.js';
 import { createClient, waitUntil } from './fixtures.js';
@@ -92,7 +93,8 @@ class Mesh {
     }
     const stripe = Buffer.concat(chunks);
     if (behavior === 'forges') stripe.fill(0, 3 * CHUNK_SIZE);
-    return [behavior === 'lacks the piece' ? 404 : 200, behavior === 'ends early' ? stripe.subarray(0, 40_000) : stripe];
+    const status = behavior === 'lacks the piece' ? 404 : 200;
+    return [status, behavior === 'ends early' ? stripe.subarray(0, 40_000) : stripe];
   }
 }
 
@@ -146,6 +148,29 @@ test('a malformed referral, or one to an unusable address, is not dialed', async
     await fetchThroughReferral(t, mesh);
     assert.equal(mesh.dialedUrls.length, 1);
   }
+});
+
+test('any referral that decodes has a fixed form of path, a bounded size and only IP addresses', () => {
+  const mutate = (valid: unknown): fc.Arbitrary<unknown> =>
+    fc.oneof({ arbitrary: fc.constant(valid), weight: 3 }, fc.jsonValue());
+  const holder = fc.record({ address: mutate('127.0.0.1:1'), certificate_hashes: mutate([HASH]) });
+  const referrals = fc.record({
+    prefix: mutate('0x01'), block_hash: mutate(HASH), payload_size: mutate(5),
+    holders: fc.array(holder, { maxLength: 2 }),
+  });
+  let decodedCount = 0;
+  fc.assert(fc.property(referrals, (fields) => {
+    let referral;
+    try {
+      referral = decodeReferral(Buffer.from(JSON.stringify(fields)), 'body', 1000);
+    } catch (error) {
+      return error instanceof InvalidInputError;
+    }
+    decodedCount++;
+    return referral.basePath === `/v1/stripe/body/${HASH}` && referral.payloadSize <= 1000
+      && referral.holders.every(({ url }) => url === 'https://127.0.0.1:1');
+  }), { seed: 1, numRuns: 2000 });
+  assert.ok(decodedCount > 100);
 });
 
 test('a client dials at most 3 holders at once, and none after 3 failed handshakes', async (t) => {

@@ -27,7 +27,8 @@ class Script {
     }
     const listPeers = (transport: Transport): Peer[] =>
       [...this.#peers.values()].filter(({ connection }) => connection.transport === transport);
-    this.#scheduler = new Scheduler(new PeerTable(listPeers('http'), new Set(listPeers('webtransport')), true), () => 0);
+    const table = new PeerTable(listPeers('http'), new Set(listPeers('webtransport')), true);
+    this.#scheduler = new Scheduler(table, () => 0);
     const limits = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, hasPayload: true };
     this.#query = new QueryState(this.#scheduler, limits, new FetchClock(0), 0);
     this.#applyEvent({ type: 'started', query: this.#query });
@@ -90,7 +91,8 @@ test('a live peer replaces a dead one after 1.25 round trips and the margin, and
 });
 
 test('the hedge of silent holders is a relay', () => {
-  const { log } = new Script(NEAR_SESSIONS).advanceTo(44).answerProbes('a', 'b').advanceTo(80).refer('a').advanceTo(600);
+  const { log } = new Script(NEAR_SESSIONS).advanceTo(44).answerProbes('a', 'b')
+    .advanceTo(80).refer('a').advanceTo(600);
   assert.deepEqual(log, [...FIRST_ACTIONS, '480 ask b']);
 });
 

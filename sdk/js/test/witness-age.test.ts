@@ -7,7 +7,7 @@ import { computeBlockHash, createClient, createGateway } from './gateways.js';
 
 const LEDGER = { count: 1, final: 5, pending: 5, unconfirmed: 0 };
 
-test('a reorganization during a long download is not missed, although the witnesses were asked at its start', async () => {
+test('a reorganization during a long download is seen, although witnesses were asked at its start', async () => {
   const replaced = createGateway({ ...LEDGER, age_ms: 10_000, is_forked: true });
   let current = replaced;
   let hasWithheld = false;

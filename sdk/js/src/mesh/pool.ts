@@ -96,7 +96,9 @@ export class Pool {
 
   /** Bans the entry node or session at `url`. A session that has ended needs no ban. */
   banUrl(url: string): void {
-    for (const peer of this.rankAll()) if (peer.connection.url === url) this.#applyEvent({ type: 'forgeryProven', peer });
+    for (const peer of this.rankAll()) {
+      if (peer.connection.url === url) this.#applyEvent({ type: 'forgeryProven', peer });
+    }
   }
 
   /** Measures the round trip to `peer`, unless it is known to be live at `startTime`. */

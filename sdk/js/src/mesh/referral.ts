@@ -24,7 +24,7 @@ interface HolderReferral {
   holders: SessionAddress[];
 }
 
-function decodeReferral(encoded: Uint8Array, kind: Kind, sizeLimit: number): HolderReferral {
+export function decodeReferral(encoded: Uint8Array, kind: Kind, sizeLimit: number): HolderReferral {
   const fields = parseObject('referral', JSON.parse(new TextDecoder().decode(encoded)));
   return {
     prefix: parseBytes('prefix', fields.prefix),

@@ -57,7 +57,8 @@ export class Scheduler implements SharedState {
 
   /** Returns the queries that can wait behind `query`, itself included. */
   #listFollowers(query: QueryState): QueryState[] {
-    return [...this.#queries].filter(({ clock }) => this.downlink.canWaitBehind(clock.startTime, query.clock.startTime));
+    const { startTime } = query.clock;
+    return [...this.#queries].filter(({ clock }) => this.downlink.canWaitBehind(clock.startTime, startTime));
   }
 
   #recordBytes(now: number, query: QueryState, attempt: Attempt, byteCount: number, firstIndex: number): void {

@@ -3,7 +3,9 @@ import pLimit from 'p-limit';
 
 import { concatBytes } from '../bytes.js';
 import { Body } from './body.js';
-import { BUSY_STATUSES, BusyError, type Connection, type GatewayRequest, type GatewayResponse, STATUS_REFERRAL } from './connection.js';
+import {
+  BUSY_STATUSES, BusyError, type Connection, type GatewayRequest, type GatewayResponse, STATUS_REFERRAL,
+} from './connection.js';
 import type { SessionAddress } from './directory.js';
 import { waitForDelay } from './timeout.js';
 

@@ -123,7 +123,9 @@ function unwrapSegment(compressed: Uint8Array): Uint8Array {
   return compressed.subarray(WRAPPER_HEADER_SIZE, end);
 }
 
-function decompressSegment(decoder: ZSTDDecoder, { kind }: PieceType, compressed: Uint8Array, decodedSize: number): Uint8Array {
+function decompressSegment(
+  decoder: ZSTDDecoder, { kind }: PieceType, compressed: Uint8Array, decodedSize: number,
+): Uint8Array {
   // The second argument is the output capacity. The decoder returns no bytes on any error.
   const data = decoder.decode(unwrapSegment(compressed), decodedSize);
   const message = `decompress segment: expected Zstandard data of ${decodedSize} bytes`;

@@ -25,7 +25,8 @@ test('a page joins a block from the stripes of its holders, one of which lacks i
     hash: readVariable('NUVOLA_REFERRED_HASH'),
   });
   t.diagnostic(JSON.stringify(stats));
-  assert.equal(createHash('sha256').update(Buffer.from(body)).digest('hex'), readVariable('NUVOLA_REFERRED_BODY_DIGEST'));
+  const digest = createHash('sha256').update(Buffer.from(body)).digest('hex');
+  assert.equal(digest, readVariable('NUVOLA_REFERRED_BODY_DIGEST'));
   assert.deepEqual([stats.failedHandshakeCount, stats.rejectedCount], [0, 0]);
   assert.deepEqual(await page.pageErrors(), []);
 });
