@@ -16,7 +16,7 @@ import (
 const maxDelayingHandshakeCount = 3
 
 // maxReferringRoundTrip is that of sdk/js/src/mesh/query-state.ts, which gives its reason.
-const maxReferringRoundTrip = 130 * time.Millisecond
+const maxReferringRoundTrip = 70 * time.Millisecond
 
 // gatewaySession is a session that follows referrals, as in sdk/js/src/mesh/referral.ts.
 type gatewaySession struct {

@@ -21,10 +21,10 @@ export const SUSPENSION_MS = 2000;
 const LAST_ATTEMPT_MS = 800;
 
 /**
- * Holders are as far away as their gateway, and their sessions take two more round trips. Up to a cellular link's,
- * their uplinks make up for most of that. Entry nodes always relay, from caches that all pages share.
+ * Holders are as far away as their gateway, and their sessions take two more round trips. Their uplinks make up for
+ * that on wifi, but not on a cellular link. Entry nodes always relay, from caches that all pages share.
  */
-const MAX_REFERRING_ROUND_TRIP_MS = 130;
+const MAX_REFERRING_ROUND_TRIP_MS = 70;
 
 /** What the scheduler knows about a question that any peer can answer. */
 export interface QueryLimits {
