@@ -62,8 +62,10 @@ func TestHoldersReadOnlyWhatTheySend(t *testing.T) {
 				sendGet(holder, content.KindBlock, content.ByNumber(number))
 			}
 		}
-		time.Sleep(2 * scrubInterval)
-		// The counter covers the whole process, so the fetch starts right after the scrub has read its batch.
+		// The counter covers the whole process, so the fetch starts after the spot checks
+		// of repair's first plans, and right after the scrub has read its batch.
+		const maxFirstPlanDelay = 30 * time.Second
+		time.Sleep(maxFirstPlanDelay + scrubInterval)
 		timing.SleepAligned(t.Context(), scrubInterval)
 		synctest.Wait()
 		countBefore := countReadBytes(t)
