@@ -150,7 +150,8 @@ export class NuvolaClient {
         this.#leases?.sampleEntryNode();
         const head = requireKnownFork(await this.#runOperation(this.#queries.buildHeadQuery(this.#anchor, knownTime), signal));
         const lastNumber = head.checkpoint ? countEligibleBlocks(head.checkpoint, this.#confirmations) - 1 : 0;
-        return lastNumber > head.number ? this.#fetchNewest({ kind: 'header' }, lastNumber, { signal }) : head;
+        if (lastNumber <= head.number) return head;
+        return this.#fetchNewest({ kind: 'header' }, lastNumber, head.checkpoint, { signal });
       },
       confirmations: this.#confirmations,
     });
@@ -279,25 +280,32 @@ export class NuvolaClient {
     if (!head) return this.#fetchLatest(type, options);
     this.#leases?.throwIfContradicted();
     if (type.kind === 'header') return head;
-    const fetchNewest = (): Promise<Piece> => this.#fetchNewest(type, head.number, options);
+    const fetchNewest = (): Promise<Piece> => this.#fetchNewest(type, head.number, head.checkpoint, options);
     return isDerived(type.kind) ? fetchNewest() : this.#heads.getPiece(type.kind, head, fetchNewest);
   }
 
   /** Requires a fresh checkpoint and skips only blocks that are neither final nor pending, so every block above the result is under 2 minutes old. */
   async #fetchLatest(type: PieceType, options: FetchOptions): Promise<Piece> {
     const checkpoint = await this.#runQuery(this.#queries.buildCheckpointQuery(this.#anchor, decideFreshCheckpoint, options.onTrace), options.signal);
-    return this.#fetchNewest(type, Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0), options);
+    const lastNumber = Math.max(countEligibleBlocks(checkpoint, this.#confirmations) - 1, 0);
+    return this.#fetchNewest(type, lastNumber, checkpoint, options);
   }
 
-  /** Returns the piece of the highest available block up to `lastNumber`. The lookups of all blocks share one timeout. */
-  async #fetchNewest(type: PieceType, lastNumber: number, options: FetchOptions): Promise<Piece> {
+  /**
+   * Returns the piece of the highest available block up to `lastNumber`. The lookups of all blocks share one timeout.
+   * That number is the word of the signers of `source`, so the fetch starts again if they are revoked meanwhile.
+   */
+  async #fetchNewest(
+    type: PieceType, lastNumber: number, source: Checkpoint | undefined, options: FetchOptions,
+  ): Promise<Piece> {
     const stall: Stall = { durationMs: 0 };
     for (let block = lastNumber; ; block--) {
-      try {
-        return await this.#fetchNumber(type, block, options, stall);
-      } catch (error) {
+      const piece = await this.#fetchNumber(type, block, options, stall).catch((error: unknown) => {
         if (!(error instanceof NotYetAvailableError) || block === 0) throw error;
-      }
+      });
+      const isRevoked = source && source.signerGeneration !== this.#leases?.tracker.signerGeneration;
+      if (isRevoked) return this.#fetchLatest(type, options);
+      if (piece) return piece;
     }
   }
 

@@ -207,3 +207,14 @@ test('a node that withholds its lease cannot hold a result for good', async () =
   assert.equal(client.getStats().rejectedCount, 0);
   client.close();
 });
+
+test('the latest block is selected again if the signers of its checkpoint are revoked during its fetch', async () => {
+  let gateway = createGateway({ ...FORGER, final: 2 });
+  const serveRequest: RequestListener = (request, response) => {
+    if (request.url?.startsWith('/v1/header/')) gateway = createGateway(HONEST_GROUP);
+    gateway(request, response);
+  };
+  const client = await createClient([serveRequest, serveRequest, serveRequest]);
+  assert.equal((await client.fetchPiece('header', 'latest')).hash, computeBlockHash(HONEST_GROUP.final - 1));
+  client.close();
+});
