@@ -68,7 +68,7 @@ The pairs in [leases-in-wallets.md](leases-in-wallets.md#replaced-tests), and th
 | `TestEntryNodesRenewExpiredLeaseBesideForgedBootnodeAndEntryNodes`, "refusing forgers" | One forger must fail under a revoked lease too, and the old test asserted that | Added `TestEntryNodesShowLeaseBesideOneForgerAndRefusingEntryNodes`, which passes |
 | SDK, "forgers deceive no client while the honest entry nodes are a second slower" | Its timeout of 30 s hid that 15 forgers stop a client with the default of 10 s | The new test above |
 | `TestSilentEntryNodesProlongTheWaitForAQuorumOnlyBriefly` | The second fetch, with its limits of time and of 2 requests, is gone | Restored |
-| SDK, "a client asks for leases again" | The limit of 500 ms on the first hold is gone | Open |
+| SDK, "a client asks for leases again" | The limit of 500 ms on the first hold is gone | Restored |
 | `TestMeshWithoutCheckpointNeedsWitnessesToo` | No successor has a mesh without a checkpoint | Added `TestMeshWithoutCheckpointShowsItsLease` |
 | None | The Go client's hourly check had no test | Added `TestLeaseQuorumIsAskedAgainAfterAnHour`, which fails with a longer interval |
 

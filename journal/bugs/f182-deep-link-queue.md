@@ -17,6 +17,5 @@ Found by two independent, model-run tests of the SDK. Node.js fetched 30 blocks,
 **Cause.** The last row sends each request once, so the extra bytes are TCP's own, presumably retransmissions after the round trip has jumped from nothing to 4 s. Single connections then stall.
 The gateway ends a response after 5 s of that, and without this limit the fetch's own timeout of 10 s without progress ends some.
 
-**State.** No variant removed the failures, so none was kept. A longer limit in the gateway would also let slow readers hold its buffers six times as long. The result is an error, never a wrong block.
-
-**Test.** `TestResponseSurvivesRetransmissionBehindDeepQueue` has an expected failure for the gateway's part.
+**State.** The gateway now lets all writes of a response exceed their deadlines by 5 s in total, so a slow reader holds its buffer only that much longer. `TestResponseSurvivesRetransmissionBehindDeepQueue` passes.
+The shaped link was not measured again. With a limit of 30 s, 2 fetches still failed, so the client's part stays open. The result is an error, never a wrong block.
