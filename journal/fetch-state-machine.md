@@ -28,8 +28,8 @@ Non-test code of `client` and `internal/fetch`, without `transfer`, `headerbatch
 | --- | --- | --- |
 | `select` statements | 19 | 11 |
 | Timers and sleeps | 20 | 10 |
-| Declarations of duration constants | 64 | 63 |
-| Lines | 8,705 | 10,481 |
+| Declarations of duration constants | 64 | 65 |
+| Lines | 8,705 | 10,587 |
 
 **The code grew, and the constants stayed.** I expected both to shrink. Most constants belong to the lookup, the gateway scheduler and the range pipeline, and each of the race's had a fault test behind it.
 The events, actions and driver are new lines, and the rewritten part has one statement per line.
