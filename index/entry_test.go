@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/index/indextest"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testfixture"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -65,4 +66,25 @@ func BenchmarkBuildMainnetRuns(b *testing.B) {
 			indextest.BuildRun(b, 0, block)
 		}
 	}
+}
+
+func BenchmarkBuildRunOfALargeBlock(b *testing.B) {
+	origin, err := synthetic.Open(synthetic.Config{BlockCount: 64, BlockSize: 1_100_000, HasTransfers: true})
+	if err != nil {
+		b.Fatal(err)
+	}
+	// The sizes vary widely around their mean.
+	var block ledger.Block
+	for number := uint64(0); block.Size() < 1_000_000 || block.Size() > 1_400_000; number++ {
+		if block, err = origin.ReadBlock(b.Context(), number); err != nil {
+			b.Fatal(err)
+		}
+	}
+	var run *index.Run
+	for b.Loop() {
+		run = indextest.BuildRun(b, 1, block)
+	}
+	b.ReportMetric(float64(block.Size()), "block-bytes")
+	b.ReportMetric(float64(run.CountTransactions()), "transactions")
+	b.ReportMetric(float64(run.CountEntries()), "entries")
 }
