@@ -51,7 +51,37 @@ The gateway caches no bucket: it would pair a root of retired signers with a new
 A block outside the slots costs a lookup and a cold computation, so the limit bounds what a query for an unknown hash costs the mesh: 256 lookups. It also covers what the second stage needs of single blocks:
 256 until a run is complete, about 100 until it is final, and the time to build and place it.
 
-MEASUREMENTS
+## Measurements
+
+`scenario index` on 3 cores, with blocks of 1.1 MB and 30% down. Each row is one run, and has the changes above it. Watching is in MB a day, as the median of 4 wallets; the heads alone take 13 to 22.
+
+| | Watching: 5, 0 confirmations | Payment after its head, p50 and worst in s: 5 confirmations | 0 confirmations |
+| --- | --- | --- | --- |
+| 80 nodes on `reference` links | 48, 118 | 0.56, 8.7 | 0.76, 2.1 |
+| 112 nodes on `field` links; any known node of the slot is asked; 1 s of delay for a block without confirmations | 47, 68 | 0.59, 9.3 | 1.5, 6.2 |
+| One node is kept for each slot | 44, 73 | 0.55, 9.1 | 1.7, 5.3 |
+
+Both targets are missed, and the last change is within the noise. No subscription had an error, and in the last two runs every history equaled the scan.
+
+**Wrong guess:** that the first run measured slots. A trace showed the wallet asking owners: on `reference` links no reported node is near, so it never learned the slots. An owner computes the run first, the lookup took that for silence and asked up to 6 more,
+and most requests also fetched a list of slot peers. With 112 nodes and blocks of 500 kB, a block cost 4 to 15 kB. Asking any known node of the slot brought most blocks to one request and 3.1 kB with their head, which is 22 MB a day.
+
+The scenario stays above that. Its 45 blocks visit each slot three times, so it still pays for meeting their nodes, and a run takes 0.7 s on its saturated cores in place of 0.22 s. Neither share was measured.
+Leaving the header out of a reply would save 4 MB a day.
+
+**F450.** The worst payment is 9 s late in every run. That is the 20 s for which a wallet waits for a pushed head, less one block interval, and a trace showed one such gap with no request in it.
+The likely cause is a lost datagram of `WatchHead`, which is not repeated. The reference is the head's first arrival at any wallet, so it counts here.
+
+The main job, as `scenario tip --transfers --nodes 66 --blocks 8 --rate 25 --duration 48s`, alternately with and without `--index`, on the same 3 cores:
+
+| | p50 ms | p99 ms |
+| --- | --- | --- |
+| With the index | 177, 170 | 1,878, 1,672 |
+| Without | 113, 100 | 1,070, 1,665 |
+
+That is not within 5%. Four signers and four slot nodes each compute for 0.22 s just when the crowd arrives, and here they take those cores from all nodes. On their own machines a node has one such run in 192 s. That case needs `scenario production --index` on idle cores.
+
+With 10 of 20 nodes and one signer at e161c7d, four lookups and histories were right, took 0.1 to 0.9 s, and rejected no reply. The wallet of e161c7d read the new network file.
 
 ## The second stage
 
