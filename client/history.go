@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -27,6 +28,9 @@ type AddressBlock struct {
 	Hash   ledger.Hash
 	// Transactions are in order.
 	Transactions []AddressTransaction
+	// ResumeNumber is set by a subscription. It is the first block of a later subscription that continues this one:
+	// the oldest block that a reorganization can still replace, or else the next.
+	ResumeNumber uint64
 }
 
 // AddressTransaction is a verified transaction, and the consensus fields of its receipt.
@@ -193,6 +197,7 @@ func (c *Client) fillFromBlock(ctx context.Context, block AddressBlock) error {
 // first is a number or content.Latest. A block whose number does not exceed an earlier one's replaces that block and
 // all after it. The subscription reads one bucket for each block, and never skips one: it yields an error and tries
 // again with the next checkpoint. It ends with ctx or the client, and after ErrNoIndex or ErrOutsideIndex.
+// It reports no replacement of a block before first, so a wallet resumes at the last block's ResumeNumber.
 func (c *Client) SubscribeAddress(
 	ctx context.Context,
 	address common.Address,
@@ -217,9 +222,11 @@ func (c *Client) SubscribeAddress(
 				if cursor == nil {
 					cursor = newAddressCursor(latest.Number)
 				}
+				cursor.observeFinality(latest, c.fetcher.GetNewestCheckpoint())
 				blocks, err = c.readNewBlocks(ctx, address, cursor, latest)
 			}
 			for _, block := range blocks {
+				block.ResumeNumber = max(cursor.first, min(block.Number+1, cursor.finalCount))
 				if cursor.addBlock(block); ctx.Err() != nil || !yield(&block, nil) {
 					return
 				}
@@ -237,12 +244,22 @@ func (c *Client) SubscribeAddress(
 // addressCursor is the blocks that a subscription has yielded.
 type addressCursor struct {
 	first, next uint64
+	// finalCount blocks of the latest block's chain are final.
+	finalCount uint64
 	// hashes has the newest index.RecentBlockCount of them.
 	hashes map[uint64]ledger.Hash
 }
 
 func newAddressCursor(first uint64) *addressCursor {
 	return &addressCursor{first: first, next: first, hashes: map[uint64]ledger.Hash{}}
+}
+
+// observeFinality ignores a checkpoint that has arrived after latest, because its final blocks may replace those of
+// latest.
+func (c *addressCursor) observeFinality(latest *content.Piece, newest *commitment.Checkpoint) {
+	if newest.BlockCount() == latest.Number+latest.Confirmations+1 {
+		c.finalCount = newest.Size
+	}
 }
 
 func (c *addressCursor) addBlock(block AddressBlock) {

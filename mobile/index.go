@@ -66,6 +66,10 @@ func (b *AddressBlock) GetNumber() int64 { return int64(b.block.Number) }
 // GetHash returns the block's hash in hexadecimal.
 func (b *AddressBlock) GetHash() string { return b.block.Hash.Hex() }
 
+// GetResumeNumber returns the first block of a later subscription that continues the one that reported this block.
+// It is the oldest block that a reorganization can still replace, or else the next.
+func (b *AddressBlock) GetResumeNumber() int64 { return int64(b.block.ResumeNumber) }
+
 // CountTransactions returns the number of transactions that touch the address.
 func (b *AddressBlock) CountTransactions() int64 { return int64(len(b.block.Transactions)) }
 

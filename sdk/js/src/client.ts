@@ -26,7 +26,7 @@ import { SavedState, type StateStorage } from './storage.js';
 import { BucketReader } from './transactions/buckets.js';
 import { findTransaction, waitForTransaction, type WaitOptions } from './transactions/find.js';
 import {
-  type AddressBlock, type AddressSubscriptionOptions, fetchHistory, followAddress, type History,
+  type AddressSubscriptionOptions, fetchHistory, followAddress, type History, type WatchedBlock,
 } from './transactions/history.js';
 import { type Anchor, type PinnedRoot, trustHash, trustLeasedSigners, trustRoot } from './verify/anchor.js';
 import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './verify/checkpoint.js';
@@ -223,7 +223,7 @@ export class NuvolaClient {
    * not exceed an earlier one's replaces that block and all after it. After an error it tries the same block again with the
    * next head, except after `OutsideIndexError`. Returns the function that ends the subscription.
    */
-  subscribeAddress(address: string, onBlock: (block: AddressBlock) => void, options: AddressSubscriptionOptions = {}): () => void {
+  subscribeAddress(address: string, onBlock: (block: WatchedBlock) => void, options: AddressSubscriptionOptions = {}): () => void {
     this.#buckets.requireIndex();
     this.#throwIfCanceled(undefined);
     parseInteger('firstBlock', options.firstBlock ?? 0, 0);

@@ -21,7 +21,7 @@ export { NuvolaProvider, type ProviderMessage, type ProviderOptions } from './pr
 export type { StateStorage } from './storage.js';
 export { RECENT_BLOCK_COUNT } from './transactions/buckets.js';
 export type { WaitOptions } from './transactions/find.js';
-export type { AddressBlock, AddressSubscriptionOptions, AddressTransaction, History } from './transactions/history.js';
+export type { AddressBlock, AddressSubscriptionOptions, AddressTransaction, History, WatchedBlock } from './transactions/history.js';
 export { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';
 export type { Checkpoint } from './verify/checkpoint.js';
 export { decodeHeader, type Header } from './verify/header.js';

@@ -59,6 +59,7 @@ const ADDRESS: Hex = `0x${'11'.repeat(20)}`;
 /** A chain whose blocks have empty buckets. The hash of a block is its fork and its number. */
 class FakeChain {
   hashes: Hex[] = [];
+  finalCount = 0;
   readonly withheldNumbers = new Set<number>();
   readonly requests: Key[] = [];
   #onHead: ((head: Piece) => void) | undefined;
@@ -83,7 +84,7 @@ class FakeChain {
   }
 
   #getHead(): Piece {
-    return { number: this.hashes.length - 1, hash: this.hashes.at(-1) } as Piece;
+    return { number: this.hashes.length - 1, hash: this.hashes.at(-1), checkpoint: { size: this.finalCount } } as Piece;
   }
 
   #answerRequest(key: Key): Piece {
@@ -127,4 +128,16 @@ test('a subscription skips no block, and repeats replaced ones', async (t) => {
   chain.withheldNumbers.clear();
   await chain.replaceBlocks(7, 1, 'b');
   assert.deepEqual(events, ['0xa2', '0xa3', '0xb3', '0xb4', '0xb5', 'error', '0xb6', '0xb7']);
+});
+
+test('a subscription resumes at its oldest block that is not final', async (t) => {
+  const chain = new FakeChain();
+  await chain.replaceBlocks(0, 4, 'a');
+  const resumeNumbers: number[] = [];
+  const options = { firstBlock: 2 };
+  void followAddress(chain.reader, ADDRESS, (block) => resumeNumbers.push(block.resumeNumber), options, t.signal);
+  await waitForTasks();
+  chain.finalCount = 5;
+  await chain.replaceBlocks(3, 4, 'b');
+  assert.deepEqual(resumeNumbers, [2, 2, 4, 5, 5, 5]);
 });

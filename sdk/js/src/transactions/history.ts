@@ -31,6 +31,12 @@ export interface AddressBlock {
   transactions: AddressTransaction[];
 }
 
+/** A block of a subscription. */
+export interface WatchedBlock extends AddressBlock {
+  /** The `firstBlock` of a later subscription: the oldest block that a reorganization can still replace, or the next. */
+  resumeNumber: number;
+}
+
 /** The complete list of an address's transactions in a range of blocks. */
 export interface History {
   /** The header of the range's last block, from which the others descend. */
@@ -104,7 +110,7 @@ export async function fetchHistory(
 
 /** Calls `onBlock` until `signal` aborts, or the next block is outside the index. */
 export async function followAddress(
-  reader: BucketReader, address: Hex, onBlock: (block: AddressBlock) => void,
+  reader: BucketReader, address: Hex, onBlock: (block: WatchedBlock) => void,
   { firstBlock, onError }: AddressSubscriptionOptions, signal: AbortSignal,
 ): Promise<void> {
   /** The newest of the blocks that were reported. */
@@ -126,8 +132,9 @@ export async function followAddress(
         }
         hashes.set(block.number, block.hash);
         next = block.number + 1;
+        const resumeNumber = Math.max(firstBlock, Math.min(next, head.checkpoint?.size ?? 0));
         // An exception of the subscriber is reported like that of an event listener.
-        queueMicrotask(() => signal.aborted || onBlock(block));
+        queueMicrotask(() => signal.aborted || onBlock({ ...block, resumeNumber }));
       }
     } catch (error) {
       if (!signal.aborted && !(error instanceof ReplacedError)) queueMicrotask(() => onError?.(error));
