@@ -86,6 +86,7 @@ All of the slowest open pages were in the region with 5% of the nodes. A log of 
 - One retransmitted TLS handshake among 8 made the page assume an access link of 130 ms, and choose nodes 100 ms from the referrer. It now ignores the longest quarter of its samples.
 
 A page with one near session then replaces the others through it, and asks a near entry node before a far session.
+One slow probe sufficed in the runs above. On a busy CPU that replaced a near session in Chromium, so it now takes 3 probes and over 100 ms. The scenario was not run again with that.
 
 ## Wrong guesses
 

@@ -27,6 +27,7 @@ const (
 	handshakePenalty        = 5 * time.Minute
 	maxFailedHandshakeCount = 4
 	maxUpgradeCount         = 4
+	minFarProbeCount        = 3
 )
 
 // retiredSessionTime stands for the SDK's wait until a replaced session is idle.
@@ -50,6 +51,7 @@ type sessionSet struct {
 	mutex sync.Mutex
 	// sessions has a nil value during a handshake.
 	sessions                          map[netip.AddrPort]*gatewayclient.Peer
+	probeCounts                       map[*gatewayclient.Peer]int
 	nextDiscoveryTimes                map[*gatewayclient.Peer]time.Time
 	openingCount, upgradeCount        int
 	isDiscoveryAllowed, hasEndedFetch bool
@@ -59,6 +61,7 @@ func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSe
 	s := &sessionSet{
 		pool: pool, dialer: &dialer{transport: &quic.Transport{Conn: newPacketConn(socket)}},
 		sessions: map[netip.AddrPort]*gatewayclient.Peer{}, nextDiscoveryTimes: map[*gatewayclient.Peer]time.Time{},
+		probeCounts: map[*gatewayclient.Peer]int{},
 	}
 	s.lifetime, s.cancel = context.WithCancel(context.Background())
 	pool.Lifetime, pool.OnProbe = s.lifetime, s.handleProbe
@@ -69,6 +72,9 @@ func (s *sessionSet) handleProbe(peer *gatewayclient.Peer, isLive bool) {
 	if opened, isSession := peer.Connection.(gatewaySession); isSession && !isLive {
 		opened.closeConnection()
 	}
+	s.mutex.Lock()
+	s.probeCounts[peer]++
+	s.mutex.Unlock()
 	s.openMissing()
 }
 
@@ -95,7 +101,9 @@ func (s *sessionSet) openMissing() {
 		time.AfterFunc(retiredSessionTime, farthest.Connection.(gatewaySession).closeConnection)
 	}
 	isUpgrade := missingCount == 0 && farthest != nil && s.upgradeCount < maxUpgradeCount
-	if isUpgrade {
+	if isUpgrade && s.probeCounts[farthest] < minFarProbeCount {
+		s.pool.ProbePeerAgain(s.lifetime, farthest)
+	} else if isUpgrade {
 		missingCount = 1
 	}
 	allowedCount := min(missingCount, maxFailedHandshakeCount-s.dialer.countFailures())
@@ -128,7 +136,7 @@ func (s *sessionSet) findFarSession() (farthest *gatewayclient.Peer) {
 			farthest = peer
 		}
 	}
-	if longest <= shortest+gatewayclient.FarMargin {
+	if longest <= max(shortest+gatewayclient.FarMargin, maxNearRoundTrip) {
 		return nil
 	}
 	return farthest

@@ -6,7 +6,7 @@ const DISTANCE_JITTER_MS = 20;
 /** A round trip that is estimated from a new connection is too long by up to this share. */
 const HANDSHAKE_ERROR_SHARE = 0.1;
 /** A cellular link reaches a near node within this time. If the shortest round trip is longer, no known peer may be near. */
-const MAX_NEAR_ROUND_TRIP_MS = 100;
+export const MAX_NEAR_ROUND_TRIP_MS = 100;
 /** A path across the world. The rest of a longer round trip is the access link. */
 const MAX_PATH_MS = 250;
 

@@ -60,6 +60,7 @@ export class PeerTable {
 
   recordProbeAnswer(peer: Peer, now: number): void {
     peer.lastReceiveTime = now;
+    peer.answeredProbeCount++;
     if (peer.probe) peer.recordRoundTrip((now - peer.probe.startTime) / peer.probe.roundTripCount);
     peer.probe = undefined;
   }

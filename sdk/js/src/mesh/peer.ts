@@ -22,6 +22,7 @@ export const SAMPLE_GAIN = 1 / 8;
 export class Peer<C extends Connection = Connection> {
   activeCount = 0;
   failureCount = 0;
+  answeredProbeCount = 0;
   /** Whether its last reply failed verification. */
   isSuspect = false;
   demotionEndTime = 0;

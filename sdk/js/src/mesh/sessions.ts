@@ -1,6 +1,6 @@
 import { HANDSHAKE_PENALTY_MS } from './dialer.js';
 import { decodeReferrals, encodeReferral, fetchReferrals, type Referral } from './directory.js';
-import { rankReferrals } from './nearness.js';
+import { MAX_NEAR_ROUND_TRIP_MS, rankReferrals } from './nearness.js';
 import { Peer } from './peer.js';
 import { FAR_MARGIN_MS } from './peer-table.js';
 import type { Pool } from './pool.js';
@@ -13,6 +13,8 @@ const SESSION_COUNT = 3;
 const MAX_FAILURE_COUNT = 3;
 /** A client reads this many lists to replace far sessions. They nearly always have a near node, if there is any. */
 const MAX_UPGRADE_COUNT = 4;
+/** A session is far only after this many probes, because one can wait behind a download or a busy thread. */
+const MIN_FAR_PROBE_COUNT = 3;
 /** Covers the node's pings, and a download that is queued ahead of the answer. */
 const DISCOVERY_TIMEOUT_MS = 4000;
 /** A node caches its list of peers for this long. */
@@ -84,7 +86,8 @@ export class SessionSet {
       void opening.finally(() => this.pool.openingSessionCount--);
     }
     const isComplete = retired.length === 0 && this.pool.sessions.size === SESSION_COUNT;
-    if (isComplete && allowedCount > 0 && this.#listFarSessions().length > 0) this.#startUpgrade(now);
+    const [farthest] = farSessions;
+    if (isComplete && allowedCount > 0 && farthest) this.#startUpgrade(farthest, now);
     // Without requests over HTTP, nothing else shows which entry nodes are live.
     if (this.pool.transport === 'webtransport' && this.pool.openingSessionCount < maxOpeningCount) {
       for (const peer of this.pool.rankAll()) if (now >= Math.max(ignoresPenalties ? 0 : peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
@@ -95,13 +98,17 @@ export class SessionSet {
   #listFarSessions(): Peer<Session>[] {
     const shortestMs = Math.min(...this.pool.rankAll().map(({ roundTripMs = Infinity }) => roundTripMs));
     return [...this.pool.sessions]
-      .filter(({ roundTripMs = 0 }) => roundTripMs > shortestMs + FAR_MARGIN_MS)
+      .filter(({ roundTripMs = 0 }) => roundTripMs > Math.max(shortestMs + FAR_MARGIN_MS, MAX_NEAR_ROUND_TRIP_MS))
       .sort((a, b) => (b.roundTripMs ?? 0) - (a.roundTripMs ?? 0));
   }
 
   /** Asks one referrer for a near node, whose session then displaces the farthest. */
-  #startUpgrade(now: number): void {
+  #startUpgrade(farthest: Peer, now: number): void {
     if (this.pool.openingSessionCount > 0 || this.#upgradeCount >= MAX_UPGRADE_COUNT) return;
+    if (farthest.answeredProbeCount < MIN_FAR_PROBE_COUNT) {
+      if (farthest.failureCount === 0) this.pool.probePeer(farthest, Infinity);
+      return;
+    }
     const referrer = this.#listReferrers(now).find(({ nextDiscoveryTime }) => now >= nextDiscoveryTime);
     if (!referrer) return;
     this.#upgradeCount++;
