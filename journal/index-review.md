@@ -20,7 +20,7 @@ The final blocks must be those of the reported chain. A piece has no checkpoint 
 
 | Test | Result |
 | --- | --- |
-| A real geth with 643 transactions of types 0 (with and without a chain ID), 1, 2 and 4, of which 158 create a contract and 154 fail. Topics were addresses, zero, small numbers, and an address after only 11 zero bytes. The expected lists came from geth's receipts, without the project's code | The SDK listed all 174 addresses exactly, and `nuvola history` the 37 that were tried. One address had 388 transactions, and some blocks took the path for over 32 |
+| A real geth with 643 transactions of types 0 (with and without a chain ID), 1, 2 and 4, of which 158 create a contract and 154 fail. Topics were addresses, zero, small numbers, and an address after only 11 zero bytes. The expected lists came from geth's receipts, without the project's code | The SDK listed all 174 addresses exactly, and `nuvola history` the 37 that were tried. One address had 388 transactions |
 | 29 hashes, among them an unknown one, an uppercase one and a block hash, with three methods; two log filters | `nuvola rpc` and `NuvolaProvider` equal geth |
 | An unknown hash, before and after the ledger passed 512 blocks | Exit 3, then exit 4. A history from block 0 then printed nothing |
 | `TestIndexUnderRandomFaults`, 12 seeds: reorganizations during queries, also to shorter chains; late roots; buckets withheld, delayed, truncated, or of another prefix or block; wallets that restart | 175 of 180 histories succeeded, each complete and of one chain. No final transaction was called absent. Every wallet ended with the mesh's chain |
@@ -31,8 +31,8 @@ The final blocks must be those of the reported chain. A piece has no checkpoint 
 | An SDK subscription through those faults, a pause of 15 s and 3 reorganizations | 76 blocks without a gap. Those that had become final have the mesh's hashes |
 | 26 command lines, most with bad or extreme input | Clear errors, except for F483 |
 
-The first version of the random test let 3 of 4 nodes falsify buckets. Clients banned them, most histories failed, and one subscription stopped advancing, probably for lack of a quorum.
-The test would have checked little, so now one node falsifies, and the others withhold or delay.
+The first version of the random test let 3 of 4 nodes falsify buckets, and that was a fault of the test. Clients rejected those nodes, so no quorum of 3 remained. In 110 runs with the fix, 10 had no successful history,
+and in 33 the subscription stopped advancing, each time with the error that only 1 node showed a valid checkpoint. None gave a wrong answer. Now one node falsifies, and the others withhold or delay, with the same assertions. 60 further seeds passed.
 
 Two wrong guesses. A bucket payload grows as a node caches more runs, so a later GetRange might have made an honest node look like a forger; the checksum in the request prevents that.
 A gateway lets proxies cache a bucket for a day, beyond a rotation; clients repeat such a request with a nonce. Both are from reading.
