@@ -38,7 +38,7 @@ They also downloaded what their source had, and could not resume.
 
 [audit-speed.md](audit-speed.md) has the bytes and times.
 
-**Limits.** The sample misses the loss of single blocks since a verdict. `--republish` joins ranges that are under 1,024 blocks apart and runs one bridge for each, so for a lost region it offers the whole range again.
+**Limits.** The sample misses the loss of single blocks since a verdict. [A review](audit-and-sync-review.md) made it denser in older verdicts.
 
 ### Changed tests
 
