@@ -62,7 +62,8 @@ func (m *Machine) isUnderRoot(piece *content.Piece) bool {
 	if piece != nil {
 		number = piece.Number
 	}
-	return (isKnown || piece != nil) && key.Kind != content.KindTile && number < m.attempt.lease.Size
+	isCovered := key.Kind != content.KindTile && key.Kind != content.KindBucket // A bucket has a signed root.
+	return (isKnown || piece != nil) && isCovered && number < m.attempt.lease.Size
 }
 
 // startHold keeps only the searches whose requests in flight can complete a quorum.
@@ -143,13 +144,18 @@ func (m *Machine) isOutcomeShownByClaims() bool {
 	if held == nil || !isSameChain(held.checkpoint, m.config.Memory.GetNewestCheckpoint()) {
 		return false
 	}
+	// An absence and a bucket rest on further signatures, which a forger can add to a real checkpoint.
+	if errors.Is(held.outcome.Err, lookup.ErrNotFound) || m.attempt.key.Kind == content.KindBucket {
+		return false
+	}
 	isSame := func(claim *Claim) bool { return isSameChain(claim.checkpoint, held.checkpoint) }
 	return m.config.Session.countClaimingNodes(isSame) >= lookup.QuorumSize
 }
 
-// isSameChain reports whether both checkpoints exist, and commit to the same blocks.
+// isSameChain reports whether both checkpoints exist, and commit to the same blocks at the same time. A later time
+// would let a forger deny the blocks that have followed.
 func isSameChain(a, b *commitment.Checkpoint) bool {
-	return a != nil && b != nil && a.Size == b.Size && a.Root == b.Root &&
+	return a != nil && b != nil && a.Version() == b.Version() && a.Root == b.Root &&
 		a.PendingCount == b.PendingCount && a.PendingRoot == b.PendingRoot && slices.Equal(a.Unconfirmed, b.Unconfirmed)
 }
 
