@@ -350,8 +350,10 @@ export class NuvolaClient {
           if (stall) stall.durationMs = performance.now() - clock.progressTime;
         }
       };
+      // A lease's tree proves a block, but the root of its bucket rests on the signers.
+      const getNumber = key.kind === 'bucket' ? undefined : ({ number }: Piece): number => number;
       const fetchPiece = (onEstimate?: Query<unknown>['onEstimate']): Promise<Piece> =>
-        this.#runUnderAnchor(anchor, signal, () => runQueries(onEstimate), ({ number }) => number);
+        this.#runUnderAnchor(anchor, signal, () => runQueries(onEstimate), getNumber);
       for (;;) {
         const received = await this.#witnesses.fetchWithWitnesses(key, fetchPiece, signal, options.onTrace);
         const piece = refreshPiece(key, received, this.#checkpoints.getView());
