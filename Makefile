@@ -10,7 +10,7 @@ PLATFORMS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 win
 SCENARIO_PACKAGE := cmd/nuvola-lab
 
 .PHONY: build bin/nuvola demo test test-go test-packages test-scenarios test-js install-js install-tools
-.PHONY: race race-threaded race-virtual-time race-handoff race-scenarios regression lint release clean
+.PHONY: race race-threaded race-virtual-time race-long race-scenarios regression lint release clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -52,21 +52,19 @@ install-js:
 # store's concurrency test runs again on several.
 LIST_TEST_IMPORTS = go list -e -f '{{.ImportPath}} {{.Imports}} {{.TestImports}} {{.XTestImports}}' ./... | grep -v -E '^[^ ]*(/nuvola/test[/ ]|$(SCENARIO_PACKAGE))'
 SYNCTEST_IMPORTS = testing/synctest|internal/testutil/testmesh
-race: race-threaded race-virtual-time race-handoff race-scenarios
+race: race-threaded race-virtual-time race-long race-scenarios
 
 race-threaded: install-tools
 	CGO_ENABLED=1 go test -race -timeout 20m $$($(LIST_TEST_IMPORTS) | grep -v -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1)
 	CGO_ENABLED=1 go test -race -run TestCapHoldsDuringConcurrentChurn ./internal/storage/store
 
 race-virtual-time: install-tools
-	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1 | grep -v $(HANDOFF_PACKAGE))
+	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1 | grep -v $(LONG_PACKAGES:%=-e '/nuvola/%$$'))
 
-# On one thread, this package alone would take most of the timeout, so each test gets a process.
-HANDOFF_PACKAGE = internal/node/handoff
-race-handoff:
-	CGO_ENABLED=1 go test -race -c -o bin/handoff-race.test ./$(HANDOFF_PACKAGE)
-	cd $(HANDOFF_PACKAGE) && names=$$("$(CURDIR)/bin/handoff-race.test" -test.list '^(Test|Fuzz|Example)') && \
-		echo "$$names" | xargs -P 4 -I NAME "$(CURDIR)/bin/handoff-race.test" -test.timeout 20m -test.cpu 1 -test.run '^NAME$$'
+# On one thread, each of these packages would take over 5 minutes, so each test gets a process.
+LONG_PACKAGES = client internal/fetch internal/node internal/node/handoff internal/node/repair internal/node/serving
+race-long: install-tools
+	CGO_ENABLED=1 go test -race -timeout 0 -cpu 1 -exec "'$(CURDIR)/scripts/run-each-test.sh'" $(LONG_PACKAGES:%=./%)
 
 race-scenarios: install-tools install-js
 	CGO_ENABLED=1 go test -race ./$(SCENARIO_PACKAGE)
