@@ -48,6 +48,7 @@ Such nodes show no lease, so the waits for a lease quorum probably time out. A n
 
 `scenario finality` on 60 nodes, before the fixes of F463 and F464, had 38,500 requests and 4 replaced blocks, no wrong answer and no failure, and a p99 of 322 ms.
 A first run, shortened to 3 minutes, met no reorganization and so missed that requirement.
+`scenario chaos` on 60 nodes, after all fixes, had 12,721 requests under 11 kinds of fault, no wrong answer and no failure, and a p99 of 375 ms.
 
 ## Changed tests
 
