@@ -293,7 +293,7 @@ export class NuvolaClient {
 
   /**
    * Returns the piece of the highest available block up to `lastNumber`. The lookups of all blocks share one timeout.
-   * That number is the word of the signers of `source`, so the fetch starts again if they are revoked meanwhile.
+   * That number is the word of the signers of `source`, so the fetch starts again if they are retired meanwhile.
    */
   async #fetchNewest(
     type: PieceType, lastNumber: number, source: Checkpoint | undefined, options: FetchOptions,
@@ -303,20 +303,29 @@ export class NuvolaClient {
       const piece = await this.#fetchNumber(type, block, options, stall).catch((error: unknown) => {
         if (!(error instanceof NotYetAvailableError) || block === 0) throw error;
       });
-      const isRevoked = source && source.signerGeneration !== this.#leases?.tracker.signerGeneration;
-      if (isRevoked) return this.#fetchLatest(type, options);
+      if (source && !this.#hasCurrentSigners(source)) return this.#fetchLatest(type, options);
       if (piece) return piece;
     }
   }
 
-  /** No node proves an unconfirmed block by number, so its hash comes from the checkpoint. */
+  /** Reports whether the signers of `checkpoint` are neither revoked nor past the expiry of their lease. */
+  #hasCurrentSigners(checkpoint: Checkpoint): boolean {
+    return checkpoint.signerGeneration === this.#leases?.getMinGeneration();
+  }
+
+  /**
+   * No node proves an unconfirmed block by number, so its hash comes from the checkpoint.
+   * The fetch starts again if the signers of that checkpoint are retired meanwhile.
+   */
   async #fetchNumber(type: PieceType, block: number, options: FetchOptions, stall?: Stall): Promise<Piece> {
     // A denial by number takes no lookup, so it does not add to `stall`.
-    const piece = await this.#fetchKey(this.#anchor, { ...type, block }, options, stall && { ...stall }).catch((error: unknown) => {
+    const piece = await this.#fetchKey(this.#anchor, { ...type, block }, options, stall && { ...stall }).catch(async (error: unknown) => {
       const checkpoint = this.#checkpoints.getView()?.checkpoint;
       const hash = checkpoint && block < countEligibleBlocks(checkpoint, this.#confirmations) && checkpoint.unconfirmed[block - checkpoint.committedCount];
       if (!hash || !(error instanceof NotYetAvailableError)) throw error;
-      return this.#fetchKey(this.#anchor, { ...type, block: hash }, options, stall);
+      const outcome = this.#fetchKey(this.#anchor, { ...type, block: hash }, options, stall, block);
+      await Promise.allSettled([outcome]);
+      return this.#hasCurrentSigners(checkpoint) ? outcome : this.#fetchNumber(type, block, options, stall);
     }).catch((error: unknown) => {
       throw error instanceof NotFoundError ? new NotYetAvailableError(`${type.kind} ${block}: not yet available: the block was replaced during the fetch`) : error;
     });
@@ -333,7 +342,10 @@ export class NuvolaClient {
     return this.#fetchKey(this.#anchor, key, options);
   }
 
-  async #fetchKey(anchor: Anchor, key: Key, options: FetchOptions, stall?: Stall): Promise<Piece> {
+  /** `requestedBlock` is the caller's number, if a checkpoint has resolved that to the hash in `key`. */
+  async #fetchKey(
+    anchor: Anchor, key: Key, options: FetchOptions, stall?: Stall, requestedBlock = key.block,
+  ): Promise<Piece> {
     await loadDecoder(key.kind); // No node is asked for a payload that cannot be decompressed here.
     const [pieceQuery, witnessQuery] = this.#queries.buildPieceQueries(anchor, key, options.onTrace);
     return requireKnownFork(await this.#runTask(options.signal, async (signal) => {
@@ -355,7 +367,7 @@ export class NuvolaClient {
       const fetchPiece = (onEstimate?: Query<unknown>['onEstimate']): Promise<Piece> =>
         this.#runUnderAnchor(anchor, signal, () => runQueries(onEstimate), getNumber);
       for (;;) {
-        const received = await this.#witnesses.fetchWithWitnesses(key, fetchPiece, signal, options.onTrace);
+        const received = await this.#witnesses.fetchWithWitnesses(requestedBlock, fetchPiece, signal, options.onTrace);
         const piece = refreshPiece(key, received, this.#checkpoints.getView());
         if (piece) return piece;
       }

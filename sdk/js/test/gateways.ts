@@ -17,6 +17,8 @@ export interface PeerGroup extends Record<'count' | 'age_ms' | 'final' | 'pendin
   is_forked?: boolean;
   /** The first block that differs from the canonical chain, in place of `is_forked`. */
   fork_number?: number;
+  /** Replaces the unconfirmed hashes of the checkpoint. */
+  listed_hashes?: string[];
   /** Makes the gateway deny every hash that it lacks, without any proof. */
   has_no_index?: boolean;
   /** The seed of the signer to which the network file's has rotated. */
@@ -93,7 +95,8 @@ export function createGateway(group: PeerGroup): RequestListener {
   const [final, pending] = [hashes.slice(0, group.final), hashes.slice(group.final, committedCount)];
   const body = Buffer.concat([
     Buffer.of(2), encodeInteger(group.final, 8), buildTree(final).root, encodeInteger(TRUE_TIME - group.age_ms, 8),
-    encodeInteger(group.pending, 2), buildTree(pending).root, Buffer.of(group.unconfirmed), ...hashes.slice(committedCount),
+    encodeInteger(group.pending, 2), buildTree(pending).root, Buffer.of(group.unconfirmed),
+    ...group.listed_hashes?.map((hash) => Buffer.from(hash.slice(2), 'hex')) ?? hashes.slice(committedCount),
   ]);
   const signer = createSigner(group.successor);
   const checkpoint = signer.appendSignature('checkpoint', body);

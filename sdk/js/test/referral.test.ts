@@ -1,4 +1,5 @@
 import assert from 'node:assert/strict';
+import type { RequestListener } from 'node:http';
 import { test, type TestContext } from 'node:test';
 
 import { RLP } from '@ethereumjs/rlp';
@@ -22,31 +23,33 @@ const GATEWAY_PORT = 1000;
 const REPLY = encodeReply(0);
 const [, PAYLOAD] = RLP.decode(REPLY) as [unknown, Uint8Array];
 
-type Behavior = 'serves' | 'is down' | 'never answers' | 'lacks the piece' | 'ends early' | 'forges';
+type Behavior = 'serves' | 'is down' | 'never answers' | 'lacks the piece' | 'ends early' | 'forges' | 'stalls';
 
-/** One gateway that refers to holders on the ports from 0 on. */
+/** Gateways that refer to holders on the ports from 0 on. */
 class Mesh {
   readonly dialedUrls: string[] = [];
   readonly openUrls = new Set<string>();
   isReferring = false;
   referralCount = 0;
   relayCount = 0;
+  /** The payload that the holders send. */
+  payload = PAYLOAD;
 
   constructor(private readonly behaviors: Behavior[], private readonly fields: object = {}) {}
 
-  async connectClient(t: TestContext): Promise<NuvolaClient> {
+  async connectClient(t: TestContext, gatewayCount = 1): Promise<NuvolaClient> {
     t.mock.method(Session, 'open', (address: SessionAddress) => Promise.resolve(this.#openSession(address)));
     t.mock.method(Peer.prototype, 'recordRoundTrip', function (this: Peer) {
       this.roundTripMs = 1;
     });
-    const peers = JSON.stringify([{ address: `127.0.0.1:${GATEWAY_PORT}`, certificate_hashes: [HASH] }]);
-    const client = await createClient(
-      [(_, response) => response.writeHead(200, { 'Content-Type': 'application/json' }).end(peers)],
-      { transport: 'webtransport' },
-    );
+    const entryNodes = Array.from({ length: gatewayCount }, (_, index): RequestListener => {
+      const peers = JSON.stringify([{ address: `127.0.0.1:${GATEWAY_PORT + index}`, certificate_hashes: [HASH] }]);
+      return (_, response) => response.writeHead(200, { 'Content-Type': 'application/json' }).end(peers);
+    });
+    const client = await createClient(entryNodes, { transport: 'webtransport' });
     t.after(() => client.close());
     await client.fetchForTrustedHash('body', HASH); // The gateway's round trip is known afterwards.
-    await waitUntil(() => this.openUrls.size === 1);
+    await waitUntil(() => this.openUrls.size === gatewayCount);
     return client;
   }
 
@@ -58,8 +61,10 @@ class Mesh {
     const close = (): void => void this.openUrls.delete(url);
     const sendRequest = async (request: GatewayRequest): Promise<GatewayResponse> => {
       if (this.behaviors[port] === 'never answers') await new Promise(() => undefined);
-      const [status, data] = port === GATEWAY_PORT ? this.#answerAsGateway(request) : this.#sendStripe(port, request);
-      const stream = new Blob([Uint8Array.from(data)]).stream();
+      const [status, data] = port >= GATEWAY_PORT ? this.#answerAsGateway(request) : this.#sendStripe(port, request);
+      const stream = this.behaviors[port] === 'stalls'
+        ? new ReadableStream<Uint8Array>({ start: (output) => output.enqueue(data.subarray(0, 2 * CHUNK_SIZE)) })
+        : new Blob([Uint8Array.from(data)]).stream();
       const onProgress = status === 200 ? request.onProgress : undefined;
       return { status, mayBeCached: false, body: new Body(stream, request.sizeLimit, request.signal, onProgress) };
     };
@@ -89,7 +94,7 @@ class Mesh {
     const [firstChunk = 0, step = 1] = path.replace(`/v1/stripe/body/${HASH}/`, '').split('/').map(Number);
     const chunks = [];
     for (let offset = firstChunk * CHUNK_SIZE; offset < PAYLOAD.length; offset += step * CHUNK_SIZE) {
-      chunks.push(PAYLOAD.subarray(offset, offset + CHUNK_SIZE));
+      chunks.push(this.payload.subarray(offset, offset + CHUNK_SIZE));
     }
     const stripe = Buffer.concat(chunks);
     if (behavior === 'forges') stripe.fill(0, 3 * CHUNK_SIZE);
@@ -126,6 +131,38 @@ for (const [behaviors, isRelayed] of [
   });
 }
 
+test('another gateway relays the rest if a holder stalls too late to count as lagging', async (t) => {
+  const mesh = new Mesh(['serves', 'stalls']);
+  const client = await mesh.connectClient(t, 2);
+  mesh.isReferring = true;
+  assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+  assert.deepEqual([mesh.referralCount, mesh.relayCount, client.getStats().rejectedCount], [1, 1, 0]);
+  await waitUntil(() => mesh.openUrls.size === 2);
+});
+
+test('a changed byte of the stripes or of the referral gives no wrong body, failure or ban', async (t) => {
+  const prefix = REPLY.subarray(0, -PAYLOAD.length);
+  const fields = { prefix: '', payload_size: 0 };
+  const mesh = new Mesh(['serves', 'serves', 'serves'], fields);
+  const client = await mesh.connectClient(t);
+  mesh.isReferring = true;
+  // The first 1,000 bytes of the payload hold the manifest and the header of a frame.
+  const index = fc.oneof(fc.nat(prefix.length + 1000), fc.nat(REPLY.length - 1));
+  const sizeError = fc.oneof({ arbitrary: fc.constant(0), weight: 4 }, fc.integer({ min: -40_000, max: 40_000 }));
+  const changes = fc.record({ index, mask: fc.integer({ min: 1, max: 255 }), sizeError });
+  const runCount = 60;
+  await fc.assert(fc.asyncProperty(changes, async (change) => {
+    const reply = Buffer.from(REPLY);
+    reply.writeUInt8(reply.readUInt8(change.index) ^ change.mask, change.index);
+    mesh.payload = reply.subarray(prefix.length);
+    fields.prefix = encodeHex(reply.subarray(0, prefix.length));
+    fields.payload_size = PAYLOAD.length + change.sizeError;
+    assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+    await waitUntil(() => mesh.openUrls.size === 1);
+  }), { seed: 1, numRuns: runCount, endOnFailure: true });
+  assert.equal(mesh.referralCount, runCount);
+});
+
 test('a canceled fetch closes its sessions with holders', async (t) => {
   const mesh = new Mesh(['never answers', 'never answers']);
   const client = await mesh.connectClient(t);
@@ -142,7 +179,7 @@ test('a malformed referral, or one to an unusable address, is not dialed', async
   const nameHolder = (address: string): object => ({ holders: [{ address, certificate_hashes: [HASH] }] });
   for (const fields of [
     nameHolder('224.0.0.1:1'), nameHolder('holder.test:1'), { holders: [] }, { block_hash: '../ping' },
-    { payload_size: 2 ** 40 },
+    { payload_size: 2 ** 40 }, { holders: [{ address: '127.0.0.1:0', certificate_hashes: [] }] },
   ]) {
     const mesh = new Mesh(['serves'], fields);
     await fetchThroughReferral(t, mesh);

@@ -44,6 +44,11 @@ export function canRefer(referrerUrl: string, targetUrl: string): boolean {
   return !UNUSABLE_HOST.test(new URL(targetUrl).hostname) && getScope(targetUrl) >= getScope(referrerUrl);
 }
 
+/** Without a certificate hash, a browser would open a session with any server that has a public certificate. */
+export function canDial(referrerUrl: string, { url, certificateHashes }: SessionAddress): boolean {
+  return certificateHashes.length > 0 && canRefer(referrerUrl, url);
+}
+
 export function parseSessionAddress(fields: Record<string, unknown>): SessionAddress {
   const address = parseAddress(fields.address);
   return {
@@ -72,7 +77,7 @@ export function decodeReferrals(saved: unknown): Referral[] {
 
 export async function fetchReferrals(connection: Connection, signal: AbortSignal): Promise<Referral[]> {
   const referrals = (await fetchObjects(connection, '/v1/peers', signal)).map((fields) => parseReferral({ ...fields, time: Date.now() }));
-  return referrals.filter(({ url, certificateHashes }) => certificateHashes.length > 0 && canRefer(connection.url, url));
+  return referrals.filter((referral) => canDial(connection.url, referral));
 }
 
 export async function fetchCopies(connection: Connection, hash: Hex, signal: AbortSignal): Promise<Copy[]> {

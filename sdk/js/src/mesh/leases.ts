@@ -26,8 +26,8 @@ const SAMPLE_INTERVAL_MS = 30_000;
 
 /** Takes higher leases from a client's peers, and keeps the highest in the saved state. */
 export class LeaseFollower {
-  /** By URL: the checkpoint that the last request for a lease has brought, and when. */
-  readonly probedCheckpoints = new Map<string, { checkpoint: Checkpoint; time: number }>();
+  /** By URL: the checkpoint that the last request for a lease has brought, and the times of answer and request. */
+  readonly probedCheckpoints = new Map<string, { checkpoint: Checkpoint; time: number; requestTime: number }>();
   readonly #quorum: LeaseQuorum;
   /** By URL: the requests for claimed leases. */
   readonly #requests = new Map<string, { version: number; ended: Promise<unknown> }>();
@@ -130,6 +130,7 @@ export class LeaseFollower {
   /** Any response shows that the peer is live, but only one with a known lease version counts toward the quorum. */
   async #fetchLease(connection: Connection, signal: AbortSignal): Promise<void> {
     const path = `/v1/lease/${this.tracker.lease.version}`;
+    const requestTime = performance.now();
     const { status, body, date } = await connection.sendRequest({ path, sizeLimit: MAX_CONTROL_SIZE, signal, bypassesCaches: true });
     this.checkpoints.observeClock(connection.url, date);
     const encoded = await body.peekBytes();
@@ -141,7 +142,7 @@ export class LeaseFollower {
       const checkpoint = this.anchor.openCheckpoint(reply.checkpoint);
       if (checkpoint.signerGeneration === 0) return;
       this.observeEvidence(checkpoint);
-      this.probedCheckpoints.set(connection.url, { checkpoint, time: performance.now() });
+      this.probedCheckpoints.set(connection.url, { checkpoint, time: performance.now(), requestTime });
     } catch {
       // What does not verify is no evidence.
     }

@@ -67,7 +67,8 @@ export class QueryBuilder {
 
   /** Reports whether enough peers have shown their checkpoints for a piece of `arrivalTime`. A majority suffices where the entry nodes are few. */
   hasRecentWitnesses(arrivalTime: number, entryCount: number): boolean {
-    const witnesses = [...this.#recentWitnesses, ...[...this.leases?.probedCheckpoints ?? []].map(([url, { time }]) => ({ url, time }))];
+    const probed = [...this.leases?.probedCheckpoints ?? []].map(([url, probe]) => ({ url, time: probe.requestTime }));
+    const witnesses = [...this.#recentWitnesses, ...probed];
     const urls = new Set(witnesses.filter(({ time }) => time >= arrivalTime - MAX_WITNESS_AGE_MS).map(({ url }) => url));
     return urls.size >= this.minWitnessCount || 2 * urls.size > entryCount;
   }

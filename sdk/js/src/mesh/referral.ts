@@ -7,7 +7,7 @@ import { parseArray, parseBytes, parseHash, parseInteger, parseObject } from '..
 import { Body } from './body.js';
 import { type GatewayRequest, type GatewayResponse, MAX_CONTROL_SIZE, STATUS_OK } from './connection.js';
 import type { Dialer } from './dialer.js';
-import { canRefer, parseSessionAddress, type SessionAddress } from './directory.js';
+import { canDial, parseSessionAddress, type SessionAddress } from './directory.js';
 import type { Session } from './session.js';
 import { type Stripe, StripePlan } from './stripe-plan.js';
 
@@ -40,7 +40,7 @@ export async function followReferral(
 ): Promise<GatewayResponse> {
   const encoded = await body.peekBytes(MAX_CONTROL_SIZE);
   const referral = decodeReferral(encoded, kind, request.sizeLimit);
-  const holders = referral.holders.filter(({ url }) => canRefer(gatewayUrl, url));
+  const holders = referral.holders.filter((holder) => canDial(gatewayUrl, holder));
   referral.holders = holders.slice(0, Math.max(dialer.countSpareHandshakes(), 1));
   if (referral.holders.length === 0) throw new HolderError('no holder of the referral can be dialed');
   const stream = new ReadableStream<Uint8Array>({

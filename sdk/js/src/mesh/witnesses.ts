@@ -72,7 +72,7 @@ export class WitnessCollector {
    * before a long download ends. That saves a round trip.
    */
   async fetchWithWitnesses(
-    { block }: Key, fetchPiece: (onEstimate?: Query<unknown>['onEstimate']) => Promise<Piece>,
+    block: Key['block'], fetchPiece: (onEstimate?: Query<unknown>['onEstimate']) => Promise<Piece>,
     signal: AbortSignal, onTrace: Observer,
   ): Promise<Piece> {
     if (typeof block !== 'number') return fetchPiece();
