@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/netip"
 	"strconv"
 	"sync"
 	"time"
@@ -125,7 +126,7 @@ func (f *headFeed) fetchHead(state *commitment.State) *content.Reply {
 	defer cancel()
 	head := f.pieces.findReply(state, key)
 	for delay := time.Duration(0); head == nil && timing.Sleep(ctx, delay); delay = max(2*delay, headRetryDelay) {
-		if reply, _, err := f.pieces.obtainReply(ctx, key, nil); err == nil {
+		if reply, _, err := f.pieces.obtainReply(ctx, netip.Addr{}, key, nil); err == nil {
 			f.pieces.cacheReply(key, reply)
 			head = f.pieces.findReply(state, key)
 		}

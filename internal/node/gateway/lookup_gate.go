@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"net/netip"
 	"sync"
 	"time"
 
@@ -25,13 +26,16 @@ type lookupGate struct {
 	lateCount, promptCount timing.DecayingSum
 	// pendingCount lookups are neither late nor ended.
 	pendingCount int
-	isSlow       bool
+	// pendingByHost counts one lookup of a public host at a time, because a host can ask for blocks that are late.
+	pendingByHost *budget
+	isSlow        bool
 }
 
 func newLookupGate() *lookupGate {
 	return &lookupGate{
-		lateCount:   timing.DecayingSum{HalfLife: outcomeHalfLife},
-		promptCount: timing.DecayingSum{HalfLife: outcomeHalfLife},
+		lateCount:     timing.DecayingSum{HalfLife: outcomeHalfLife},
+		promptCount:   timing.DecayingSum{HalfLife: outcomeHalfLife},
+		pendingByHost: newBudget(maxFetchCount, 1),
 	}
 }
 
@@ -49,28 +53,37 @@ func (g *lookupGate) updateSlowness(now time.Time) bool {
 	return g.isSlow
 }
 
-// admittedLookup reports its outcome once.
+// admittedLookup reports its outcome once. The zero value is a lookup that does not count.
 type admittedLookup struct {
 	gate      *lookupGate
+	client    netip.Addr
 	lateTimer *time.Timer
 }
 
 // startLookup returns nil if no lookup may start.
-func (g *lookupGate) startLookup() *admittedLookup {
+func (g *lookupGate) startLookup(client netip.Addr) *admittedLookup {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.updateSlowness(time.Now()) && g.pendingCount >= trialLookupCount {
+	isSlow := g.updateSlowness(time.Now())
+	if isSlow && g.pendingCount >= trialLookupCount {
 		return nil
 	}
+	if !g.pendingByHost.tryAcquire(client, 1) {
+		if isSlow {
+			return nil
+		}
+		return new(admittedLookup)
+	}
 	g.pendingCount++
-	return &admittedLookup{g, time.AfterFunc(lateLookupTime, func() { g.recordOutcome(&g.lateCount) })}
+	return &admittedLookup{g, client, time.AfterFunc(lateLookupTime, func() { g.recordOutcome(client, &g.lateCount) })}
 }
 
 // recordOutcome ends a pending lookup. count is nil if that shows nothing about the mesh.
-func (g *lookupGate) recordOutcome(count *timing.DecayingSum) {
+func (g *lookupGate) recordOutcome(client netip.Addr, count *timing.DecayingSum) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pendingCount--
+	g.pendingByHost.release(client, 1)
 	if count != nil {
 		count.AddValue(1, time.Now())
 	}
@@ -78,12 +91,12 @@ func (g *lookupGate) recordOutcome(count *timing.DecayingSum) {
 
 // end does nothing if the lookup is late or has ended. Without data, it was denied or canceled.
 func (l *admittedLookup) end(hasData bool) {
-	if !l.lateTimer.Stop() {
+	if l.gate == nil || !l.lateTimer.Stop() {
 		return
 	}
 	if hasData {
-		l.gate.recordOutcome(&l.gate.promptCount)
+		l.gate.recordOutcome(l.client, &l.gate.promptCount)
 	} else {
-		l.gate.recordOutcome(nil)
+		l.gate.recordOutcome(l.client, nil)
 	}
 }

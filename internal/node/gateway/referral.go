@@ -115,14 +115,11 @@ func (g *Gateway) serveStripe(client netip.Addr, argument string) (response, err
 	return newStripeResponse(reply.Payload, int(firstChunk), int(step)), nil
 }
 
+// newStripeResponse copies the chunks, because the buffer limit counts only them, and payload may be read from disk.
 func newStripeResponse(payload []byte, firstChunk, step int) response {
-	result := newResponse(http.StatusOK, replyContentType, cacheNever, nil)
 	var chunks [][]byte
 	for offset := firstChunk * ChunkSize; offset < len(payload); offset += step * ChunkSize {
-		chunk := payload[offset:min(offset+ChunkSize, len(payload))]
-		chunks = append(chunks, chunk)
-		result.size += len(chunk)
+		chunks = append(chunks, payload[offset:min(offset+ChunkSize, len(payload))])
 	}
-	result.rest = slices.Values(chunks)
-	return result
+	return newResponse(http.StatusOK, replyContentType, cacheNever, slices.Concat(chunks...))
 }

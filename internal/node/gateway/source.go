@@ -129,7 +129,7 @@ func (s *pieceSource) joinFetch(ctx context.Context, client netip.Addr, key cont
 }
 
 func (s *pieceSource) runFetch(ctx context.Context, client netip.Addr, key content.Key, shared *sharedFetch) {
-	reply, isLocal, err := s.obtainReply(ctx, key, shared.addSegment)
+	reply, isLocal, err := s.obtainReply(ctx, client, key, shared.addSegment)
 	if err == nil {
 		if !isLocal {
 			reply = shared.reencodeReply(reply)
@@ -145,14 +145,14 @@ func (s *pieceSource) runFetch(ctx context.Context, client netip.Addr, key conte
 
 // obtainReply returns the node's own reply for key, or else fetches one.
 func (s *pieceSource) obtainReply(
-	ctx context.Context, key content.Key, onSegment func(fetch.Segment),
+	ctx context.Context, client netip.Addr, key content.Key, onSegment func(fetch.Segment),
 ) (reply *content.Reply, isLocal bool, err error) {
 	if s.config.BuildLocalReply != nil {
 		if reply := s.config.BuildLocalReply(key); reply != nil {
 			return reply, true, nil
 		}
 	}
-	lookup := s.limits.lookups.startLookup()
+	lookup := s.limits.lookups.startLookup(client)
 	if lookup == nil {
 		return nil, false, ErrOverloaded
 	}
