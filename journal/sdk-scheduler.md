@@ -36,4 +36,4 @@ Each has a test that fails without its fix.
 | `TestResponseSurvivesRetransmissionBehindDeepQueue`, with an expected failure | The same stall of 8 s, which must pass. `TestSlowReaderGetsTheGraceOnlyOnce` bounds the cost |
 | "a client asks for leases again", with a timeout of 2 s | 500 ms, as its predecessor had |
 
-A frame of an item or a bucket still convicts nobody, because a gateway passes that on unchanged.
+A frame of an item or a bucket still convicts nobody. That is only a precaution, because a gateway encodes those anew too.

@@ -56,7 +56,6 @@ function verifyVector({ header, kind, indexes, data }: ReturnType<typeof loadVec
 
 for (const [name, { digests, error = '', is_forged: isForged = false }] of Object.entries(VECTORS)) {
   test(`segment vector: ${name}`, () => {
-    // An honest gateway can pass on a frame that only Go's decoder accepts.
     const expectedError = error === 'upgrade required' ? { name: 'UpgradeRequiredError' } : { name: 'VerificationError', isForged };
     if (digests) assert.deepEqual(verifyVector(loadVector(name)), digests);
     else assert.throws(() => verifyVector(loadVector(name)), { message: new RegExp(error), ...expectedError });

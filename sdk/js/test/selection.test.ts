@@ -4,7 +4,7 @@ import type { RequestListener } from 'node:http';
 import { test, type TestContext } from 'node:test';
 
 import type { NuvolaClient } from '../src/index.js';
-import { computeBlockHash, createClient, createGateway, type PeerGroup } from './gateways.js';
+import { computeBlockHash, createClient, createGateway, type PeerGroup, TRUE_TIME } from './gateways.js';
 
 const FORGER = { count: 1, age_ms: 0, final: 2, pending: 0, unconfirmed: 1 };
 const HONEST = { count: 1, age_ms: 0, final: 6, pending: 0, unconfirmed: 0, successor: 3 };
@@ -32,3 +32,17 @@ for (const [name, listedHash] of [
     assert.deepEqual([number, hash], [2, computeBlockHash(2)]);
   });
 }
+
+test('no latest block is returned if the lease expires during its fetch, even one under the root', async (t) => {
+  const expiryTime = TRUE_TIME + 5000;
+  let time = TRUE_TIME;
+  const gateway = createGateway({ ...HONEST, final: 4, lease_size: 4, lease: { expiryTime } });
+  const serveRequest: RequestListener = (request, response) => {
+    if (request.url?.startsWith('/v1/header/')) time = expiryTime;
+    gateway(request, response);
+  };
+  const client = await createClient([serveRequest, serveRequest, serveRequest], { now: () => time, timeoutMs: 1500 });
+  t.after(() => client.close());
+  await assert.rejects(client.fetchPiece('header', 'latest'), { name: 'LeaseExpiredError' });
+  assert.equal(time, expiryTime);
+});

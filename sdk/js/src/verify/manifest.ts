@@ -129,7 +129,7 @@ function decompressSegment(
   // The second argument is the output capacity. The decoder returns no bytes on any error.
   const data = decoder.decode(unwrapSegment(compressed), decodedSize);
   const message = `decompress segment: expected Zstandard data of ${decodedSize} bytes`;
-  // A gateway passes on a holder's frame of an item or a bucket, and its decoder accepts some that this one refuses.
+  // Gateways encode items and buckets themselves too, so this exemption is only a precaution.
   if (data.length !== decodedSize && isDerived(kind)) throw new InconclusiveError(message);
   assertValid(data.length === decodedSize, message);
   return data;
