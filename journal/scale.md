@@ -171,3 +171,12 @@ The second build also has cheaper inventories, and its run includes filling the 
 The last claims were bound by latency: one part of 900 records on 37 nodes took 17 to 29 s. So a bridge now has 6 parts instead of 8.
 
 The newest blocks go first. When they went last, nodes asked 3.6 times a second for slot blocks that nobody had, and still downloaded 46 kB/s of headers during the load.
+
+### The second full run
+
+Questions, written before it: does the choice of hosts by stolen time end the failures? How long do parts of the ID space take to publish? What do the state machine and the cheaper repair change at this size, and how fast is a deletion audit with 30% down?
+
+[The table](where-the-time-goes.md#fc97a6ef) has the answers. No request failed, and the worst host's lag was 43 ms at p99, against 2,446. The machines were also less starved, so one run does not prove the rule.
+
+Parts took 583 s where block ranges took 734, and cut the inventories during publishing from 13.6 to 2.3 per node and second. That is still 1.7 times the limit.
+The machines were no longer saturated: that bridge saved 30 to 35 blocks/s, which is about 40 MB/s of copies, near the rate of its host's tunnel in earlier runs. Sending fewer copies from the bridges would spread that over all hosts.

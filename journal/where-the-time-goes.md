@@ -98,5 +98,31 @@ The method is that of the first section, with [these changes](scale.md#with-leas
 
 - Of 5.1 million requests, 83 failed, all before the fault. 60 were in the warm-up, and 22 of the others on one machine. None was wrong. The median machine's p99 was 532.
 - A fetch took 8.0 requests, and 10.3 + 4.4 ms of CPU with 30% down. The mean one spent 163 ms in its lookup and 76 in its transfer.
-- At the fault every piece had at least 4 live copies, and 130 s later at least 8. The fullest disk was at 98.9% of its cap. No count of crashes was taken.
+- At the fault every piece had at least 4 live copies, and 130 s later at least 8. The fullest disk was at 99.1% of its cap. No count of crashes was taken.
 - A round of the monitor took 24 s. A plain audit with 30% down checked 600 blocks/s for 45 s, then 160, and was stopped at 70 s.
+
+### fc97a6ef
+
+This has the state machine, cheaper repair, bridges with parts of the ID space, and clients on the machines with the least stolen time.
+**Only a third as much time was stolen as in the run above,** so the two runs do not show what the product gained. The median machine's p99 went from 532 to 512.
+
+| Phase | Half; 90%; last | Limit | Nodes | Bridges or clients | Other | Disk | Stolen | Idle | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join | 13; 15; 20 s | 3 s | 876 | 0 | 204 | 1 | 109 | 84 | Not examined |
+| Publish | 581; 582; 582 s | 345 s | 510 | 153 | 244 | 6 | 61 | 299 | None |
+
+| Fetches | p50; p99 | Limit | Nodes | Clients | Other | Disk | Stolen | Idle | The slowest 1%: lag + lookup + transfer + hold |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| All up | 190; 454 | 170; 400 | 228 | 131 | 145 | 5 | 66 | 705 | 1 + 214 + 293 + 0; a holder refused 25% |
+| The first 30 s with 30% down | 223; 554 | The same | 285 | 135 | 189 | 4 | 53 | 612 | 2 + 397 + 220 + 2 |
+| All 110 s with 30% down | 218; 543 | The same | 291 | 138 | 176 | 4 | 62 | 606 | 5 + 377 + 247 + 3; 82% were by number |
+
+- No request failed or was wrong, and no node crashed. The p99 is 1.36 times its limit, and misses its target of 450. The p50 misses its 200.
+- **Fetches wait for round trips; half of the cores are idle.** Headers took 95; 428, bodies 318; 612, and receipts 300; 576. By hash it was 198; 492, and by number 277; 565, because an old number needs its tile first.
+  A payload takes a referral, the holder's reply and a credit. The slowest 1% spend about 4 round trips in their lookup, which fits a tile, a referral, the holder and one silent wave; no trace confirmed that.
+- **Node CPU per fetch barely fell:** 9.7 ms against 10.3 with 30% down, and 7.6 against 6.8 before the fault, when nodes were still moving 7 kB/s of records each. The processors differed between the runs.
+- Per live node and second after the fault, inventories fell from 5.0 to 1.6, and in its first 30 s from 11.9 to 2.6. Probes fell from 1.9 to 1.0 before the fault, and stayed at 3.7 after it.
+- **Up to 520 of 13,900 nodes called themselves cut off** in the first 40 s of the outage, against 248 above, and 5 at the end. Such a node deletes nothing, and repairs only to 8 copies. The cause of the rise was not traced.
+- Publishing took 8.4 ms of node CPU per stored copy, against 11.2, and left a quarter of the cores idle. The one bridge that was watched needed 80 to 90 s for each part of 2,770 blocks, whatever the number of parts in its claim.
+- At the fault every piece had at least 4 live copies, and 130 s later at least 8. The fullest disk was at 99.2% of its cap, and the largest node had 209 MB resident.
+- A deletion audit of 65,536 blocks took 45 s and 140 s of CPU. It rightly failed: 3 minutes after the fault, 7.7% of them had fewer than 12 copies.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plots loads with a fault midway, from the output of "nuvola-lab host merge --json"."""
+"""Plots loads with a fault, from the output of "nuvola-lab host merge --json"."""
 
 import argparse
 import json
@@ -20,8 +20,11 @@ PANELS = {
 
 
 def plot_report(panels, path):
-    periods = [period for period in json.loads(path.read_text())["timeline"] if period["request_count"] > 0]
-    seconds = [(index + 0.5 - len(periods) / 2) * INTERVAL_SECONDS for index in range(len(periods))]
+    report = json.loads(path.read_text())
+    periods = [period for period in report["timeline"] if period["request_count"] > 0]
+    start_times = {cost["name"]: cost["start"] for cost in report["costs"]}
+    fault_seconds = start_times["after fault"] - start_times["all"]
+    seconds = [(index + 0.5) * INTERVAL_SECONDS - fault_seconds for index in range(len(periods))]
     label = f"{round(periods[0]['node_count'], -2):,} nodes"
     for panel, field in zip(panels, PANELS):
         values = [math.nan if period[field] is None else period[field] for period in periods]
