@@ -12,6 +12,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common/hexutil"
+
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/jsonrpc/ethjson"
@@ -55,6 +57,29 @@ func listTransactionHashes(t *testing.T, block ledger.Block) (hashes []ledger.Ha
 	return hashes
 }
 
+// orderBlobBaseFees rewrites a fee history of the geth at url as if geth had processed its blocks in ascending order.
+// Geth writes each entry twice, concurrently: as the fee of its block, and as the prediction of the block before.
+// These differ at a fork, so each block's fee is taken from a history of that block alone.
+func orderBlobBaseFees(t *testing.T, url, reply string) string {
+	type feeReply struct {
+		Result struct {
+			OldestBlock       hexutil.Uint64
+			BaseFeePerBlobGas []string
+		}
+	}
+	var whole, single feeReply
+	testmesh.RequireNoError(t, json.Unmarshal([]byte(reply), &whole))
+	fees := whole.Result.BaseFeePerBlobGas
+	formatFees := func() string { return `"baseFeePerBlobGas":["` + strings.Join(fees, `","`) + `"]` }
+	unordered := formatFees()
+	for index := range len(fees) - 1 {
+		call := rpctest.FormatCall("eth_feeHistory", "1,%q,[]", whole.Result.OldestBlock+hexutil.Uint64(index))
+		testmesh.RequireNoError(t, json.Unmarshal([]byte(rpctest.PostRequest(t, url, call)), &single))
+		fees[index] = single.Result.BaseFeePerBlobGas[0]
+	}
+	return strings.Replace(reply, unordered, formatFees(), 1)
+}
+
 func TestHintedTransactionsAndFeesEqualGeth(t *testing.T) {
 	node := testgeth.StartNode(t)
 	config, err := ethjson.LoadChainConfig(testgeth.GetGenesisPath(t))
@@ -66,8 +91,11 @@ func TestHintedTransactionsAndFeesEqualGeth(t *testing.T) {
 	compareCall := func(method, format string, values ...any) {
 		t.Helper()
 		expected := rpctest.PostRequest(t, node.URL, rpctest.FormatCall(method, format, values...))
+		if method == "eth_feeHistory" {
+			expected = orderBlobBaseFees(t, node.URL, expected)
+		}
 		if actual := callHandler(handler, method, format, values...); actual != expected {
-			t.Errorf("%s%v\n  actual %.900s\nexpected %.900s", method, values, actual, expected)
+			t.Errorf("%s%v\n  actual %.3000s\nexpected %.3000s", method, values, actual, expected)
 		}
 	}
 	for _, block := range blocks {
