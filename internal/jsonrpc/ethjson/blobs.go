@@ -37,7 +37,8 @@ type Fork struct {
 
 // FindBlobGasPrice returns the blob base fee of block, which needs its body. The result is nil if the block
 // has no blobs, if neither config nor a built-in config has its blob schedule, or if that schedule is
-// contradicted by the parent's header or by currentFork, which may be nil.
+// contradicted by the parent's header or by currentFork, which may be nil. Without the parent's header, only a
+// built-in schedule or currentFork confirms config.
 //
 // No header commits to the update fraction, and a fork can change it alone (EIP-7892). So the schedule's last
 // entry applies only up to ledger.KnownForkTime on a public chain, or as far as currentFork confirms it.
@@ -63,7 +64,17 @@ func findHeaderBlobGasPrice(ctx context.Context, fetcher Fetcher, header *types.
 	if price == nil || *header.ExcessBlobGas == 0 { // Without excess, every schedule gives the minimum price.
 		return price
 	}
-	if !isBlobScheduleKnown(header, config, currentFork) || !isBuiltInSchedule(header, config) && isContradictedByParent(ctx, fetcher, config, header) {
+	if !isBlobScheduleKnown(header, config, currentFork) {
+		return nil
+	}
+	if isBuiltInSchedule(header, config) {
+		return price
+	}
+	isConfirmed := currentFork.confirmsConfig(config, header)
+	if parent := fetchParent(ctx, fetcher, header); parent != nil {
+		isConfirmed = followsBlobSchedule(config, parent, header)
+	}
+	if !isConfirmed {
 		return nil
 	}
 	return price
@@ -84,16 +95,19 @@ func isBuiltInSchedule(header *types.Header, config *params.ChainConfig) bool {
 		*builtIn.BlobConfig(builtIn.LatestFork(header.Time)) == *config.BlobConfig(config.LatestFork(header.Time))
 }
 
-// isContradictedByParent reports false if the parent's header is unavailable or of an unknown fork.
-func isContradictedByParent(ctx context.Context, fetcher Fetcher, config *params.ChainConfig, header *types.Header) bool {
+// fetchParent returns nil if the parent's header is unavailable or of an unknown fork.
+func fetchParent(ctx context.Context, fetcher Fetcher, header *types.Header) *types.Header {
 	ctx, cancel := context.WithTimeout(ctx, parentTimeout)
 	defer cancel()
 	piece, err := fetcher.Fetch(ctx, content.KindHeader, content.ByHash(header.ParentHash))
 	if err != nil {
-		return false
+		return nil
 	}
 	parent, err := ledger.DecodeHeader(piece.Header)
-	return err == nil && !followsBlobSchedule(config, parent, header)
+	if err != nil {
+		return nil
+	}
+	return parent
 }
 
 // hasLaterBlobFork ignores a fork that config disables with a time beyond 32 bits.
@@ -136,4 +150,10 @@ func (f *Fork) contradictsConfig(config *params.ChainConfig, header *types.Heade
 	}
 	entry := config.BlobConfig(config.LatestFork(header.Time))
 	return entry != nil && entry == config.BlobConfig(config.LatestFork(f.ActivationTime)) && entry.UpdateFraction != f.BlobSchedule.UpdateFraction
+}
+
+// confirmsConfig reports whether header is of f, and config has the update fraction of f for it.
+func (f *Fork) confirmsConfig(config *params.ChainConfig, header *types.Header) bool {
+	return f != nil && f.BlobSchedule != nil && f.ActivationTime <= header.Time && header.Time <= f.HeadTime &&
+		config.BlobConfig(config.LatestFork(header.Time)).UpdateFraction == f.BlobSchedule.UpdateFraction
 }

@@ -121,9 +121,9 @@ func TestForkOfOnlyTheUpdateFractionGivesNoWrongBlobGasPrice(t *testing.T) {
 }
 
 func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
-	blocks, price, _ := createBlobChain(t, recentTime, lowExcess)
+	blocks, price, outdated := createBlobChain(t, recentTime, lowExcess)
 	synctest.Test(t, func(t *testing.T) {
-		fetcher, startTime := rpctest.NewFetcher(blocks), time.Now()
+		fetcher := rpctest.NewFetcher(blocks)
 		fetcher.InterceptFetch = func(ctx context.Context, _ content.Kind, reference content.Reference) error {
 			if reference != content.ByHash(ledger.HashHeader(blocks[0].Header)) {
 				return nil
@@ -131,18 +131,31 @@ func TestUnavailableHeaderNeitherFailsNorDelaysReceipts(t *testing.T) {
 			timing.Sleep(ctx, client.DefaultTimeout)
 			return client.ErrUnavailable
 		}
-		handler := createHandler(t, fetcher, Options{ChainConfig: addLaterFork(params.MainnetChainConfig, recentTime+1)})
-		reply := serveRequest(handler, createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))).Body.String()
-		if elapsed := time.Since(startTime); elapsed > time.Second || !strings.Contains(reply, fmt.Sprintf(`"%#x"`, price)) {
-			t.Errorf("got %.200s after %v, expected receipts with the price %#x within 1 s", reply, elapsed, price)
+		request := rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`)
+		for name, config := range map[string]*params.ChainConfig{
+			"built-in":             nil,
+			"with a later fork":    addLaterFork(params.MainnetChainConfig, recentTime+1),
+			"without a prior fork": addLaterFork(outdated, recentTime+1),
+		} {
+			startTime := time.Now()
+			handler := createHandler(t, fetcher, Options{ChainConfig: config})
+			reply := serveRequest(handler, createRequest(request)).Body.String()
+			if elapsed := time.Since(startTime); elapsed > time.Second ||
+				!strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
+				t.Errorf("config %s: got %.200s after %v, expected no blobGasPrice within 1 s", name, reply, elapsed)
+			}
 		}
-		// Without a later fork in the config, nothing confirms its schedule.
-		startTime = time.Now()
-		request := createRequest(rpctest.FormatCall("eth_getBlockReceipts", `"0x1"`))
-		reply = serveRequest(createHandler(t, fetcher, Options{}), request).Body.String()
-		if elapsed := time.Since(startTime); elapsed > time.Second ||
-			!strings.Contains(reply, "blobGasUsed") || strings.Contains(reply, "blobGasPrice") {
-			t.Errorf("got %.200s after %v, expected receipts without blobGasPrice within 1 s", reply, elapsed)
+		// An upstream proves the price only from the activation of its current fork on.
+		for activationTime, expected := range map[uint64]*big.Int{recentTime: price, recentTime + 1: nil} {
+			startTime := time.Now()
+			fork := &ethjson.Fork{
+				ActivationTime: activationTime, BlobSchedule: params.DefaultBPO2BlobConfig, HeadTime: recentTime + 1,
+			}
+			actual, err := ethjson.FindBlobGasPrice(t.Context(), fetcher, blocks[1], params.MainnetChainConfig, fork)
+			elapsed := time.Since(startTime)
+			if err != nil || actual.String() != expected.String() || elapsed > time.Second {
+				t.Errorf("fork at %d: got %v, %v after %v; expected %v", activationTime, actual, err, elapsed, expected)
+			}
 		}
 	})
 }

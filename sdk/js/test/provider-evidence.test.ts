@@ -47,14 +47,15 @@ const MAINNET = Object.values(PUBLIC_CHAINS)[0] ?? assert.fail();
 /** Returns the prices of block 1 by `schedule`, with and without its last fork. Each block has one blob, and from block 3 on the base fee is minimal. */
 async function findPrices(
   t: TestContext, excesses: number[],
-  { time = 1_800_000_000, schedule = MAINNET.blobSchedule }: { time?: number; schedule?: Chain['blobSchedule'] } = {},
+  { time = 1_800_000_000, schedule = MAINNET.blobSchedule, hasParent = true }:
+    { time?: number; schedule?: Chain['blobSchedule']; hasParent?: boolean } = {},
 ): Promise<(bigint | undefined)[]> {
   const createZeros = (...sizes: number[]): Uint8Array[] => sizes.map((size) => new Uint8Array(size));
   const headers = excesses.map((excess, number) =>
     RLP.encode([...createZeros(32, 32, 20, 32, 32, 32, 256), 0, number, 0, 0, time, ...createZeros(0, 32, 8), number < 3 ? 1e9 : 7, ...createZeros(32), GAS_PER_BLOB, excess, ...createZeros(32)]));
   t.mock.method(client, 'fetchPiece', (_: string, reference: unknown) => {
     const header = headers[typeof reference === 'number' ? reference : 0];
-    return header ? Promise.resolve({ header }) : Promise.reject(new NotYetAvailableError('absent'));
+    return header && hasParent ? Promise.resolve({ header }) : Promise.reject(new NotYetAvailableError('absent'));
   });
   const header = decodeHeader(headers[1] ?? assert.fail());
   return Promise.all([schedule, schedule.slice(0, -1)].map((blobSchedule) => findBlobGasPrice(client, header, 1, { ...MAINNET, blobSchedule })));
@@ -69,6 +70,11 @@ test('the blob gas price is omitted if the headers contradict the schedule', asy
   assert.ok(Math.abs(Math.log(Number(current)) - Math.min(...HIGH_EXCESSES) / 11684671) < 1e-6);
   const [outdated] = await findPrices(t, HIGH_EXCESSES, { schedule: [...MAINNET.blobSchedule.slice(0, -1), laterFork] });
   assert.equal(outdated, undefined);
+});
+
+test("the blob gas price is omitted while the parent's header is unavailable", async (t) => {
+  const schedule = [...MAINNET.blobSchedule.slice(0, -1), { ...FRACTION_FORK, time: 1_900_000_000 }];
+  assert.deepEqual(await findPrices(t, HIGH_EXCESSES, { schedule, hasParent: false }), [undefined, undefined]);
 });
 
 test('a fork that changes only the update fraction gives no wrong blob gas price', async (t) => {

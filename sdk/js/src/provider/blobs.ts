@@ -64,7 +64,7 @@ export function findKnownEntry(header: Header, chain: Chain | undefined): BlobPa
   return !isLast || isBuiltInEntry(header, entry, chain) ? entry : undefined;
 }
 
-/** Returns undefined if the schedule of the chain with `chainId` is unknown, or the parent's header contradicts it. */
+/** Returns undefined if the schedule of chain `chainId` is unknown, or the parent's header does not confirm it. */
 export async function findBlobGasPrice(client: NuvolaClient, header: Header, chainId: number, configured: Chain | undefined): Promise<bigint | undefined> {
   const chain = configured?.id === chainId ? configured : findPublicChain(chainId);
   const excess = Number(header.excessBlobGas);
@@ -73,8 +73,8 @@ export async function findBlobGasPrice(client: NuvolaClient, header: Header, cha
   if (!chain || !entry) return undefined;
   const price = computePrice(excess, entry);
   if (excess === 0 || isBuiltInEntry(header, entry, chain)) return price;
-  // A header that is unavailable or of an unknown fork is no evidence.
+  // The schedule may lack an earlier fork, which only the parent's header can show.
   const parent = await runWithTimeout(PARENT_TIMEOUT_MS, [], (signal) => client.fetchPiece('header', header.parentHash, { signal }))
     .then((piece) => decodeHeader(piece.header)).catch(() => undefined);
-  return !parent || followsSchedule(parent, header, entry, chain) ? price : undefined;
+  return parent && followsSchedule(parent, header, entry, chain) ? price : undefined;
 }
