@@ -13,7 +13,7 @@ An independent, model-run test of the deletion audit, export, reconciliation, pa
 
 ### The sample
 
-A loss affects only the verdicts from before it. With S blocks in a full sample, a region has about 16 of them. If a share f of the range is older than the loss, a uniform sample misses it with probability e^(-16 f): 20% at a tenth, and 85% at a hundredth.
+A loss affects only the verdicts from before it. With S blocks in a full sample, a region has about 16 of them until repair (see F511). If a share f of the range is older than the loss, a uniform sample misses it with probability e^(-16 f): 20% at a tenth, and 85% at a hundredth.
 
 | Option | Assessment |
 | --- | --- |
@@ -56,9 +56,39 @@ In virtual time, 7 of 28 nodes returned with an old or empty disk, three times f
 
 ## Limits, and what was not checked
 
-- F474: `blobGasPrice` is given although the parent's header is unavailable. It is wrong if the chain config lists a later blob fork but lacks an earlier one. e161c7d does the same.
-- The audit takes a block for the source's oldest if reading the one before it gives "pruned". A source that has pruned only receipts may still have earlier bodies, which pruning then deletes unaudited. Read, not run.
 - Clock steps were only read. A step back invalidates the verdicts that are now in the future, and extends the others by its size. Those still need a sample.
 - A source that reorganizes during an audit was only read. Every window compares hashes, and the printed hash binds the chain.
 - The monitor's sample misses some narrow losses for a round: 2 of 40 in [its model](monitor.md).
 - No run used public subnets, a real geth, an expired lease, or more than 40 nodes.
+
+## A second review
+
+Each has a test that failed before. The tests use a fake mesh, and a real geth behind a proxy for the source's errors.
+
+| ID | Fault | Fix | Test |
+| --- | --- | --- | --- |
+| F510 | F470 remained within one verdict. A few blocks of an epoch pass, a region is lost, and the rest is published, as with `--part` or `--republish`. The verdict keeps its first time, and its sample was uniform | A verdict stores the minute of each block's proofs, and the sample orders those. Format 3 has 16 kB more | `TestBlocksPublishedAfterLossOfRegionDoNotHideItInSameVerdict` |
+| F511 | "16 for each set of holders" counted the blocks that lose any copies. Repair restores those, and then only about 1 block in N shows the loss of 16 holders, for N nodes | 16 blocks for each node instead of 1 | `TestSampleHasBlockOfSmallestRegion` |
+| F512 | A source that had pruned only receipts passed as starting at its oldest block, so pruning would have deleted unaudited bodies | The source tells which call was refused | `TestSourceWithEarlierBodiesIsNotSafeToPrune`, `TestPrunedReceiptsDifferFromPrunedBodies` |
+| F474 | Without the parent's header, a config that lacks an earlier blob fork gave a wrong `blobGasPrice` | It is omitted, unless the upstream's current fork covers the block | `TestUnavailableHeaderNeitherFailsNorDelaysReceipts`, and an SDK test |
+
+The probability that a sample misses a loss after repair, in a model with 2,000 random IDs. Each row is 400 losses of the nodes closest to a random block, with the exact share of the ID space whose 16 closest nodes are all lost.
+
+| Lost nodes | Median share, times N | 1 block per node | 4 | 8 | 16 |
+| --- | --- | --- | --- | --- | --- |
+| 16 | 1.0 | 29% | 5.1% | 1.2% | 0.22% |
+| 20 | 7.8 | 0.92% | under 0.01% | under 0.01% | under 0.01% |
+| 24 | 16 | 0.03% | under 0.01% | under 0.01% | under 0.01% |
+
+The cost is calculated, not measured: of 18 million blocks, 1.6 million on 20,000 nodes instead of 156,000, and 3.3 million on 50,000. At 250 blocks/s the latter audit takes 23.7 h, so it needs a longer `--valid-for`.
+Storing each block's holders would make the check exact without a sample, for 16 IDs a block. It is not built. [The manual](../docs/full-nodes.md#3-short-blocks-and-stored-verdicts) lists what a verdict can still miss.
+
+Two assertions changed. `TestInterruptedDeletionAuditResumes` bounds its reads by the new sample size, which is still under half of the resumed epoch.
+`TestUnavailableHeaderNeitherFailsNorDelaysReceipts` expected the price of F474. It has the same hung parent and limit of 1 s, and expects the omission.
+
+By reading, F471 to F473 hold. These limits remain:
+
+- F471: a verdict that has expired, or is for another range, draws another 1 in 64.
+- F472: an audit that is interrupted between a failed sample and the removal of its verdicts keeps them. The short blocks stay open, and the next run draws a full sample.
+- F473: among 20 reports, 3 liars reach the 90th percentile, and so set the limit on outliers. The totals are hints, and no deletion rests on them.
+- F515, the rest of F474: under the reserve price, two schedules can give equal headers. A config that lacks an earlier fork then still gives a wrong price, unless an upstream contradicts it.

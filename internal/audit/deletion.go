@@ -256,7 +256,7 @@ func (d *deletionScan) startsAtOldestBlock(ctx context.Context) bool {
 		return true
 	}
 	_, err := d.request.Source.ReadBlock(ctx, d.request.First-1)
-	return errors.Is(err, source.ErrPruned)
+	return errors.Is(err, source.ErrPruned) && !errors.Is(err, source.ErrReceiptsPruned)
 }
 
 func (s *scan) printProgress(format string, arguments ...any) {

@@ -21,6 +21,8 @@ type verdict struct {
 	StartTime time.Time     `json:"start_time"`
 	Lifetime  time.Duration `json:"lifetime_ns"`
 	Blocks    []outcome     `json:"blocks"`
+	// ProofDelays has, for each block, the whole minutes from StartTime to the challenges that gave its outcome.
+	ProofDelays []uint16 `json:"proof_delays_min"`
 	// Tiles has an entry for each full tile, from that of block First on.
 	Tiles []outcome `json:"tiles"`
 	// MeshRemainder selects the blocks that are read from the mesh. A later run must not select
@@ -38,6 +40,7 @@ func newVerdict(first, last, fullTileCount uint64, lifetime time.Duration) *verd
 		Last:          last,
 		Lifetime:      lifetime,
 		Blocks:        make([]outcome, last-first+1),
+		ProofDelays:   make([]uint16, last-first+1),
 		Tiles:         make([]outcome, endTile-firstTile),
 		MeshRemainder: rand.Uint64N(meshReadDivisor),
 	}
@@ -109,6 +112,8 @@ func recordWindow(verdicts []*verdict, counted *window, startTime time.Time, req
 			// Without the monotonic reading, the age includes any suspension of the host.
 			owner.StartTime = startTime.UTC().Truncate(time.Second)
 		}
+		delay := min(max(startTime.Sub(owner.StartTime), 0), MaxVerdictLifetime)
+		owner.ProofDelays[block.number-owner.First] = uint16(delay / time.Minute)
 		if len(changed) == 0 || changed[len(changed)-1] != owner {
 			changed = append(changed, owner)
 		}

@@ -20,7 +20,7 @@ import (
 
 const (
 	// verdictFormat must change with the file's layout, and with any condition of a deletion audit.
-	verdictFormat    = 2
+	verdictFormat    = 3
 	verdictExtension = ".verdict"
 )
 
@@ -107,7 +107,8 @@ func (s *verdictStore) readVerdict(empty *verdict) *verdict {
 	}
 	stored.Lifetime = min(stored.Lifetime, empty.Lifetime)
 	hasSameRecords := stored.First == empty.First && stored.Last == empty.Last &&
-		len(stored.Blocks) == len(empty.Blocks) && len(stored.Tiles) == len(empty.Tiles)
+		len(stored.Blocks) == len(empty.Blocks) && len(stored.ProofDelays) == len(empty.Blocks) &&
+		len(stored.Tiles) == len(empty.Tiles)
 	if !hasSameRecords || !stored.isValidAt(time.Now()) {
 		return nil
 	}

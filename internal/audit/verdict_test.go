@@ -250,7 +250,8 @@ func TestInterruptedDeletionAuditResumes(t *testing.T) {
 			report.BlocksChecked != lastAudited+1 || time.Until(report.ValidUntil) > DefaultVerdictLifetime-time.Hour {
 			t.Errorf("expected a pass with the expiry of the stored verdict; report:\n%v", report)
 		}
-		if readCount := m.blockFetchCount.Load(); readCount > commitment.TileSize+minSampleSize+1 {
+		sampleSize := sampleBlocksPerNode * len(m.contacts)
+		if readCount := m.blockFetchCount.Load(); readCount > int64(commitment.TileSize+sampleSize+1) {
 			t.Errorf("read %d blocks, expected only epoch 1 and a sample", readCount)
 		}
 	})

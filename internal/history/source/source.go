@@ -24,6 +24,9 @@ var ErrCorrupt = errors.New("the source is corrupt")
 // ErrPruned marks a block that is older than the oldest one that the source keeps.
 var ErrPruned = errors.New("the source lacks old blocks")
 
+// ErrReceiptsPruned accompanies ErrPruned if the source has refused only the receipts, so it may still have the body.
+var ErrReceiptsPruned = errors.New("the source lacks old receipts")
+
 type backfillKey struct{}
 
 // MarkBackfill returns a context whose reads yield to others at a source of limited capacity.

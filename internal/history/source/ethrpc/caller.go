@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
@@ -237,6 +238,10 @@ func (c *caller) wrapError(failed *call, err error) error {
 	}
 	if hasCode && reply.ErrorCode() == codePruned {
 		wrapped.kinds = append(wrapped.kinds, source.ErrPruned)
+		// The call for the body precedes those for receipts, so it would be the failed one.
+		if strings.Contains(failed.method, "Receipt") {
+			wrapped.kinds = append(wrapped.kinds, source.ErrReceiptsPruned)
+		}
 	}
 	if errors.Is(err, ledger.ErrUpgradeRequired) {
 		wrapped.kinds = append(wrapped.kinds, ledger.ErrUpgradeRequired)

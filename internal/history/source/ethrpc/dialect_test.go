@@ -1,6 +1,7 @@
 package ethrpc
 
 import (
+	"errors"
 	"fmt"
 	"reflect"
 	"strings"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/ethereum/go-ethereum/common/hexutil"
 
+	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testgeth"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -116,4 +118,23 @@ func TestEveryDialectYieldsTheSameChain(t *testing.T) {
 			t.Error(err)
 		}
 	})
+}
+
+func TestPrunedReceiptsDifferFromPrunedBodies(t *testing.T) {
+	t.Parallel()
+	node := testgeth.StartNode(t)
+	receiptMethods := []string{"debug_getRawReceipts", "eth_getBlockReceipts", "eth_getTransactionReceipt"}
+	for hasBodies, methods := range map[bool][]string{
+		true:  receiptMethods,
+		false: append([]string{"debug_getRawBlock"}, receiptMethods...),
+	} {
+		opened := openSource(t, node.StartProxy(t, testgeth.Dialect{
+			RefuseCall: testgeth.RefuseMethods(codePruned, methods...),
+		}), new(uint64(0)))
+		opened.hasDebugAPI = true
+		_, err := opened.ReadBlock(t.Context(), 1)
+		if !errors.Is(err, source.ErrPruned) || errors.Is(err, source.ErrReceiptsPruned) != hasBodies {
+			t.Errorf("refused methods %v: error is %v, expected ErrReceiptsPruned %t", methods, err, hasBodies)
+		}
+	}
 }
