@@ -32,15 +32,16 @@ var (
 )
 
 // buildIndexedBlock returns a block of unsigned transactions that differ for each fork.
-func buildIndexedBlock(t *testing.T, number int, fork uint64) ledger.Block {
+func buildIndexedBlock(t *testing.T, number int, fork uint64, extraRecipients ...*common.Address) ledger.Block {
 	recipients := []*common.Address{&frequentAddress, &indextest.CollidingAddresses[number%2], nil}
+	recipients = append(recipients, extraRecipients...)
 	if number%10 == 0 {
 		recipients = append(recipients, slices.Repeat([]*common.Address{&frequentAddress}, 39)...)
 	}
 	body := new(types.Body)
 	var receipts types.Receipts
 	for offset, recipient := range recipients {
-		transaction := &types.LegacyTx{Nonce: uint64(number<<8 | offset), To: recipient, Gas: 30_000 + fork}
+		transaction := &types.LegacyTx{Nonce: uint64(number<<8 + offset), To: recipient, Gas: 30_000 + fork}
 		receipt := &types.Receipt{Status: types.ReceiptStatusSuccessful, CumulativeGasUsed: 21_000 * uint64(offset+1)}
 		if offset == 1 && number%7 == 0 {
 			receipt.Logs = []*types.Log{
@@ -66,6 +67,8 @@ type indexedMesh struct {
 	hashes     []ledger.Hash
 	// blocks is zero where only the hash exists.
 	blocks []ledger.Block
+	// extraPaymentCounts has the further transactions to frequentAddress of some blocks.
+	extraPaymentCounts map[int]int
 	// intercept, if set, reports whether it has handled a request for buckets.
 	intercept func(nodeIndex int, request *transport.Request, honest transport.Handler) bool
 }
@@ -96,7 +99,8 @@ func (m *indexedMesh) publishBlocks(first, count int, fork uint64) {
 	m.blocks = append(m.blocks, make([]ledger.Block, first)...)[:first]
 	var records []*record.Record
 	for number := first; number < first+count; number++ {
-		block := buildIndexedBlock(m.t, number, fork)
+		extraRecipients := slices.Repeat([]*common.Address{&frequentAddress}, m.extraPaymentCounts[number])
+		block := buildIndexedBlock(m.t, number, fork, extraRecipients...)
 		m.blocks = append(m.blocks, block)
 		m.hashes = append(m.hashes, ledger.HashHeader(block.Header))
 		records = append(records, record.FromBlock(uint64(number), block, nil))

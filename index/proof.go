@@ -51,7 +51,7 @@ func ProveBucket(trie TrieReader, prefix Prefix) ([]byte, error) {
 	}
 	proof[0] = byte(path.length)
 	entries, err := trie.ReadEntries(path)
-	return appendEntries(proof, entries), err
+	return appendEntries(slices.Grow(proof, len(entries)*EntrySize), entries), err
 }
 
 // CheckBucket verifies a result of ProveBucket against the root of a run, and returns all of the run's entries that

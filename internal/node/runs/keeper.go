@@ -90,8 +90,12 @@ func (k *Keeper) findRoot(hash ledger.Hash) (root *commitment.RunRoot) {
 // isActive reports whether the network has the index, as far as the node knows.
 func (k *Keeper) isActive() bool { return k.node.Setting != nil || k.CountRoots() > 0 }
 
+// MaxReplyEntryCount entries take about 2 ms to compress. It is 12 times what a slot's ordinary blocks give.
+const MaxReplyEntryCount = 4096
+
 // ProveBuckets answers query for the block with number and hash, which the node holds or is fetching.
 // It returns at least one bucket, or ErrNotReady or ErrNotIndexed. It may read the disk.
+// Each bucket is complete, so a first one can exceed MaxReplyEntryCount, and is then the only one.
 func (k *Keeper) ProveBuckets(
 	ctx context.Context, number uint64, hash ledger.Hash, query content.BucketQuery,
 ) ([]content.Bucket, error) {
@@ -104,12 +108,17 @@ func (k *Keeper) ProveBuckets(
 		return nil, err
 	}
 	buckets := []content.Bucket{content.ProveBucket(root, run, query.GetPrefix())}
+	entryCount := len(buckets[0].Entries)
 	// The other runs must be cached. A wait for them would make the client ask further holders, which compute them too.
 	for len(buckets) < query.Count {
 		if root = k.findRoot(root.StrideHash); root == nil {
 			break
 		}
 		if run = k.builder.findRun(root); run == nil {
+			break
+		}
+		entries, _ := run.ReadEntries(query.GetPrefix()) // A run in memory has no read errors.
+		if entryCount += len(entries); entryCount > MaxReplyEntryCount {
 			break
 		}
 		buckets = append(buckets, content.ProveBucket(root, run, query.GetPrefix()))

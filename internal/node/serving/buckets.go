@@ -1,7 +1,9 @@
 package serving
 
 import (
+	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"time"
 
@@ -16,6 +18,9 @@ import (
 // bucketRetryDelay is about the time that signers, and then a holder, need for the run of a large block.
 const bucketRetryDelay = 300 * time.Millisecond
 
+// bucketCacheSize is that of the cache of runs, so that the budget for runs also bounds the misses of large buckets.
+const bucketCacheSize = 8 << 20
+
 // findBuckets returns an entry whose payload answers the encoded query for block, which may be nil. Without one,
 // isPending tells whether the node expects to have it soon.
 func (s *Server) findBuckets(block *cache.Entry, query uint64) (_ *cache.Entry, isPending bool) {
@@ -28,7 +33,27 @@ func (s *Server) findBuckets(block *cache.Entry, query uint64) (_ *cache.Entry, 
 	if err != nil {
 		return nil, errors.Is(err, runs.ErrNotReady)
 	}
-	return cache.NewEntry(&record.Record{Header: block.Header, Payload: content.EncodeBucketPayload(buckets)}), false
+	return s.encodeBuckets(block.Header, buckets), false
+}
+
+// encodeBuckets caches the entry of a bucket above runs.MaxReplyEntryCount, which would take long for each request.
+func (s *Server) encodeBuckets(header []byte, buckets []content.Bucket) *cache.Entry {
+	encodeEntry := func() *cache.Entry {
+		// A copy of the header lets the block's memory be freed.
+		return cache.NewEntry(&record.Record{Header: bytes.Clone(header), Payload: content.EncodeBucketPayload(buckets)})
+	}
+	first := buckets[0]
+	if len(first.Entries) <= runs.MaxReplyEntryCount {
+		return encodeEntry()
+	}
+	// The root's signatures are part of the payload, and any entry identifies the prefix.
+	id := content.ID(sha256.Sum256(append(first.Root.Encode(), first.Entries[0][:]...)))
+	entry := s.bucketCache.Get(id)
+	if entry == nil {
+		entry = encodeEntry()
+		s.bucketCache.Add(id, entry)
+	}
+	return entry
 }
 
 // answerBuckets answers a request for content.KindBucket. It counts as no demand for the block, so it starts no fill.

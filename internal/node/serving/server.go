@@ -45,6 +45,7 @@ type Server struct {
 	readCache    *cache.Cache
 	headerCache  *cache.Cache
 	itemCache    *cache.Cache
+	bucketCache  *cache.Cache
 	filler       *cache.Filler
 	recent       Recent
 	tracker      *tracker
@@ -56,7 +57,7 @@ func NewServer(archive *replication.Archive, index *statesync.Slice, table *rout
 	return &Server{
 		archive: archive, index: index, table: table, uplink: sender, filler: filler, recent: recent, isReconciled: isReconciled,
 		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
-		itemCache: cache.New(itemCacheSize),
+		itemCache: cache.New(itemCacheSize), bucketCache: cache.New(bucketCacheSize),
 	}
 }
 
