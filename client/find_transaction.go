@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,29 +132,72 @@ func (c *Client) checkCandidate(
 	return piece, err
 }
 
+// maxRequiredDepth bounds the blocks below the head that a wait needs in the index if they are not final, or if it has
+// no first block. The rest of the index is the time that the wait may lag without an error.
+const maxRequiredDepth = index.RecentBlockCount / 2
+
 // WaitForTransaction returns the transaction with the given hash once its block has Options.Confirmations. It reads
 // one bucket for each new block, and outlasts failures of the mesh until ctx ends. It does not search before
 // firstBlock, which should be a block from before the transaction was sent. With 0 it searches the whole index.
+// The error is ErrOutsideIndex if the index lacks the transaction, and a block has left it unsearched: one from
+// firstBlock on, or with 0 from 256 blocks below the first head on.
 func (c *Client) WaitForTransaction(ctx context.Context, hash ledger.Hash, firstBlock uint64) (*content.Piece, error) {
 	if err := c.requireIndex(); err != nil {
 		return nil, err
 	}
+	// Without the deadline of ctx, a read of an unavailable bucket has DefaultTimeout, and newer blocks get their turn.
+	searchContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, cancel)()
+	wait := transactionWait{client: c, hash: hash, firstBlock: firstBlock}
 	lastErr := errNotInRange
-	for latest, err := range c.followLatest(ctx) {
-		if first := max(firstBlock, c.getIndexStart()); err == nil && first <= latest.Number {
-			waitForSlot(ctx, latest)
+	for latest, err := range c.followFinality(ctx) {
+		if err == nil {
 			var piece *content.Piece
-			searched := bucketRange{first: first, last: latest.Number, lastHash: latest.Hash}
-			if piece, err = c.searchRange(ctx, hash, searched); err == nil {
+			if piece, err = wait.searchChain(searchContext, latest); err == nil {
 				return piece, nil
 			}
 		}
-		if errors.Is(err, ErrClosed) || errors.Is(err, ErrUpgradeRequired) {
+		if errors.Is(err, ErrClosed) || errors.Is(err, ErrUpgradeRequired) || errors.Is(err, ErrOutsideIndex) {
 			return nil, err
 		}
-		if err != nil && ctx.Err() == nil {
+		if ctx.Err() == nil {
 			lastErr = err
 		}
 	}
 	return nil, fmt.Errorf("transaction %v: %w: %s: %w", hash, ErrUnavailable, lastErr.Error(), ctx.Err())
+}
+
+// transactionWait is a WaitForTransaction in progress.
+type transactionWait struct {
+	client     *Client
+	hash       ledger.Hash
+	firstBlock uint64
+	// requiredBlock is the oldest block that the wait still has to search. It is nil before the first head.
+	requiredBlock *uint64
+}
+
+// searchChain searches latest and its ancestors. It returns errNotInRange if a later block can have the transaction.
+func (w *transactionWait) searchChain(ctx context.Context, latest finalityHead) (*content.Piece, error) {
+	c := w.client
+	end := latest.Number + 1
+	oldestRequired := end - min(end, maxRequiredDepth)
+	if w.requiredBlock == nil {
+		w.requiredBlock = new(cmp.Or(w.firstBlock, max(oldestRequired, c.index.setting.FromBlock)))
+	}
+	searched := bucketRange{first: max(w.firstBlock, c.getIndexStart()), last: latest.Number, lastHash: latest.Hash}
+	if searched.first >= end {
+		return nil, errNotInRange
+	}
+	waitForSlot(ctx, latest.Piece)
+	if piece, err := c.searchRange(ctx, w.hash, searched); !errors.Is(err, errNotInRange) {
+		return piece, err
+	}
+	if *w.requiredBlock < searched.first {
+		return nil, fmt.Errorf("transaction %v: %w: it is not in blocks %d to %d, and blocks %d to %d are unsearched",
+			w.hash, ErrOutsideIndex, searched.first, searched.last, *w.requiredBlock, searched.first-1)
+	}
+	// A reorganization can put the transaction in a block that is not final.
+	*w.requiredBlock = max(*w.requiredBlock, oldestRequired, min(end, latest.finalCount))
+	return nil, errNotInRange
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/ethereum/go-ethereum/core/types"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -216,17 +215,16 @@ func (c *Client) SubscribeAddress(
 		if number, isByNumber := first.Number(); isByNumber {
 			cursor = newAddressCursor(number)
 		}
-		for latest, err := range c.followLatest(ctx) {
+		for latest, err := range c.followFinality(ctx) {
 			var blocks []AddressBlock
 			if err == nil {
 				if cursor == nil {
 					cursor = newAddressCursor(latest.Number)
 				}
-				cursor.observeFinality(latest, c.fetcher.GetNewestCheckpoint())
-				blocks, err = c.readNewBlocks(ctx, address, cursor, latest)
+				blocks, err = c.readNewBlocks(ctx, address, cursor, latest.Piece)
 			}
 			for _, block := range blocks {
-				block.ResumeNumber = max(cursor.first, min(block.Number+1, cursor.finalCount))
+				block.ResumeNumber = max(cursor.first, min(block.Number+1, latest.finalCount))
 				if cursor.addBlock(block); ctx.Err() != nil || !yield(&block, nil) {
 					return
 				}
@@ -244,22 +242,12 @@ func (c *Client) SubscribeAddress(
 // addressCursor is the blocks that a subscription has yielded.
 type addressCursor struct {
 	first, next uint64
-	// finalCount blocks of the latest block's chain are final.
-	finalCount uint64
 	// hashes has the newest index.RecentBlockCount of them.
 	hashes map[uint64]ledger.Hash
 }
 
 func newAddressCursor(first uint64) *addressCursor {
 	return &addressCursor{first: first, next: first, hashes: map[uint64]ledger.Hash{}}
-}
-
-// observeFinality ignores a checkpoint that has arrived after latest, because its final blocks may replace those of
-// latest.
-func (c *addressCursor) observeFinality(latest *content.Piece, newest *commitment.Checkpoint) {
-	if newest.BlockCount() == latest.Number+latest.Confirmations+1 {
-		c.finalCount = newest.Size
-	}
 }
 
 func (c *addressCursor) addBlock(block AddressBlock) {

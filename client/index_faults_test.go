@@ -20,7 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-var indexSeedCount = flag.Int("index-seeds", 2, "number of seeds of TestIndexUnderRandomFaults")
+var indexSeedCount = flag.Int("index-seeds", 2, "number of seeds of the random faults of the index")
 
 // watchingWallet stores what a subscription to frequentAddress reports, as the manual's example does.
 type watchingWallet struct {
@@ -41,6 +41,7 @@ func (w *watchingWallet) startSession(m *indexedMesh) (endSession func()) {
 			if err == nil && block.Number > uint64(len(w.blocks)) {
 				m.t.Errorf("block %d follows %d blocks", block.Number, len(w.blocks))
 			} else if err == nil {
+				requireAllPayments(m.t, block)
 				w.blocks = append(w.blocks[:block.Number], block)
 				w.resumeBlock = block.ResumeNumber
 			}
@@ -62,7 +63,6 @@ func (w *watchingWallet) requireChain(m *indexedMesh) {
 	testmesh.RequireEqual(m.t, "block count", len(w.blocks), len(m.hashes))
 	for _, block := range w.blocks {
 		testmesh.RequireEqual(m.t, fmt.Sprint("hash of block ", block.Number), block.Hash, m.hashes[block.Number])
-		requireAllPayments(m.t, block)
 	}
 }
 
@@ -164,15 +164,24 @@ func listHistory(ctx context.Context, t *testing.T, reader *client.Client) (hash
 func TestIndexUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(*indexSeedCount) {
 		testmesh.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T, mesh *testmesh.Mesh) {
-			runRandomIndexFaults(startIndexedMesh(t, mesh, 0), rand.New(rand.NewPCG(seed, 480)))
+			runRandomIndexFaults(startIndexedMesh(t, mesh, 0), rand.New(rand.NewPCG(seed, 480)), 1)
+		})
+	}
+}
+
+func TestIndexGivesNoWrongAnswerIfMostNodesForge(t *testing.T) {
+	for seed := range uint64(*indexSeedCount) {
+		testmesh.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T, mesh *testmesh.Mesh) {
+			runRandomIndexFaults(startIndexedMesh(t, mesh, 0), rand.New(rand.NewPCG(seed, 480)), 3)
 		})
 	}
 }
 
 // runRandomIndexFaults queries the index while blocks are replaced, roots are late, and nodes falsify buckets.
-func runRandomIndexFaults(m *indexedMesh, random *rand.Rand) {
+// With a forgerCount above 1, the nodes that a client has not banned are no quorum, so its queries may all fail.
+func runRandomIndexFaults(m *indexedMesh, random *rand.Rand, forgerCount int) {
 	t := m.t
-	// Only node 0 falsifies buckets, so the nodes that a client has not banned remain a quorum.
+	hasHonestQuorum := forgerCount == 1
 	var faultIndexes [4]atomic.Int64
 	m.intercept = func(nodeIndex int, request *transport.Request, honest transport.Handler) bool {
 		return m.answerWithFault(faultIndexes[nodeIndex].Load(), request, honest)
@@ -187,8 +196,10 @@ func runRandomIndexFaults(m *indexedMesh, random *rand.Rand) {
 	var queries sync.WaitGroup
 	var histories [15][]ledger.Hash
 	for step := range histories {
-		faultIndexes[0].Store(random.Int64N(5))
-		for nodeIndex := 1; nodeIndex < len(faultIndexes); nodeIndex++ {
+		for nodeIndex := range forgerCount {
+			faultIndexes[nodeIndex].Store(random.Int64N(5))
+		}
+		for nodeIndex := forgerCount; nodeIndex < len(faultIndexes); nodeIndex++ {
 			faultIndexes[nodeIndex].Store(4 * random.Int64N(4))
 		}
 		finalHash := m.getHash(random.IntN(m.finalCount), 2)
@@ -222,13 +233,20 @@ func runRandomIndexFaults(m *indexedMesh, random *rand.Rand) {
 			t.Errorf("the history of step %d mixes the blocks of several chains", step)
 		}
 	}
-	if t.Logf("%d of %d histories succeeded", listCount, len(histories)); listCount == 0 {
+	if t.Logf("%d of %d histories succeeded", listCount, len(histories)); listCount == 0 && hasHonestQuorum {
 		t.Error("no history succeeded")
 	}
 	// The final chain is the longest, so that it replaces every orphan.
 	for range 6 {
 		m.publishIndexed(len(m.hashes), 3, 0)
 		time.Sleep(5 * time.Second)
+	}
+	if !hasHonestQuorum {
+		// A new client has no bans, so what the wallet has stored must lead to the mesh's chain.
+		endSession()
+		endSession = wallet.startSession(m)
+		time.Sleep(10 * time.Second)
+		reader = newClient(t, m.Mesh, client.Options{})
 	}
 	wallet.requireChain(m)
 	endSession()

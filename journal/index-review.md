@@ -41,9 +41,6 @@ A gateway lets proxies cache a bucket for a day, beyond a rotation; clients repe
 
 | ID | Finding |
 | --- | --- |
-| F481 | The budget covers the computation of runs, and not of replies. Proving and encoding 17 buckets took 0.6 ms for ordinary blocks of 5,000 entries, 2 ms for an address with 300 entries in each, and 79 ms if each block has 10,000 topics that were ground to one prefix. Every request pays that again. A limit on the entries of one reply would bound it to one block |
-| F482 | A wait searches from the later of its first block and the start of the index, and does not report the gap. From reading, in both languages |
-| F483 | `nuvola history` accepts a mixed-case address with a wrong checksum, so a typing error gives an empty list that is called complete |
 | F484 | The SDK took 10.6 s for 336 transactions in ten large blocks, and the command 1.3 s. It recovers each sender twice, and splits a whole block again for each transaction. A first search of 266 small blocks took 2 s |
 
 From reading: with an expired lease, Go refuses a history, whereas the SDK answers if it has verified and cached every bucket before.
@@ -53,3 +50,26 @@ After a reorganization to a shorter chain, a subscriber keeps the orphan until a
 
 Blob transactions; a rotation or an expired lease on real processes; signers that disagree, and fingerprint collisions, beyond the existing tests; forged buckets against the SDK, beyond its vectors;
 the explorer and the mobile package, beyond reading them and the existing tests; and a mesh large enough for slots.
+
+## A second review
+
+| ID | Fault | Fix | Test that failed before |
+| --- | --- | --- | --- |
+| F481 | Each request proved and compressed its reply again: 0.6 ms for 17 ordinary buckets, and 79 ms if each block has 10,000 topics of one prefix | A reply ends before 4,096 entries, and the client asks for the rest. That alone leaves one bucket of any size, so such a reply is cached. With 10,000 entries it takes 1.6 to 3.9 ms once, and then 0.1 ms | `TestLargeBucketsAreCompleteInSeparateReplies` |
+| F482 | A wait skipped the blocks that had left the index | It keeps the oldest block that is unsearched or was not final. If a complete search starts above it and finds nothing, that is an error | `TestWaitFailsIfUnsearchedBlocksHaveLeftTheIndex`, and its SDK twin |
+| F483 | A wrong checksum gave an empty list, also on mobile and in the SDK | Mixed case needs the checksum | "an address in mixed case needs its checksum". Go's parser is new |
+| F513 | In Go, a fetch has no default timeout under a deadline. So a wait with one spent all of it on a block without a root, and never read a newer block. The test of F482 showed it | Its searches do not inherit the deadline | `TestWaitWithDeadlineOutlastsBlockWithoutRoot` |
+| F514 | Go's `ResumeNumber` compared only the block counts of the head and of the newest checkpoint, not the heads. A chain of equal length that arrives in between could mark an orphan as final | It compares hashes, or else uses the checkpoint from before the request | None: from reading, and the interval is microseconds. The rule has a unit test |
+
+Two options were dropped. A CPU budget for large replies would let one requester make a prefix "busy" for all wallets. A field of `Piece` with its checkpoint's final count, as the SDK has,
+fixed F514 in fewer lines, but broke comparisons of whole pieces. With the rule that was kept, a client with 5 confirmations resumes one checkpoint earlier.
+
+A wait without a first block requires only the newest 256 blocks. The oldest block leaves the index with the next head, so requiring it would turn one failed read into an error.
+The same depth bounds the blocks that are not final, so that a wait works on a ledger that does not finalize. A deeper reorganization together with a suspension can therefore go unreported.
+
+F480 held otherwise, by reading both languages: for a shorter chain, a session that ends within a batch, and a resumption inside stored blocks.
+A subscription that starts at a block that is not final reports no replacement of earlier blocks, as its documentation says.
+
+**The changed random test.** The change was right for the assertions of progress, which need a quorum of nodes that are not banned. But only the first workload makes a client accept buckets while most nodes forge.
+It is restored as `TestIndexGivesNoWrongAnswerIfMostNodesForge`, rebuilt from the description above, with every assertion except that a history succeeds. After the faults, new clients must reach the mesh's chain from what the wallet has stored.
+Both tests now check each block of a subscription when it arrives, and not only the final ones. In 30 seeds, 68 of 450 histories succeeded, and none was wrong.

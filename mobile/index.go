@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
-
-	"github.com/ethereum/go-ethereum/common"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -23,13 +21,6 @@ func parseTransactionHash(text string) (ledger.Hash, error) {
 		return hash, fmt.Errorf("transactionHash is %.80q, expected 64 hexadecimal digits", text)
 	}
 	return hash, nil
-}
-
-func parseAddress(text string) (common.Address, error) {
-	if text = strings.TrimSpace(text); !common.IsHexAddress(text) {
-		return common.Address{}, fmt.Errorf("address is %.80q, expected 40 hexadecimal digits", text)
-	}
-	return common.HexToAddress(text), nil
 }
 
 func checkBlockNumber(name string, number int64) error {
@@ -49,6 +40,7 @@ func NewFindRequest(owner *Client, transactionHash string, timeoutMilliseconds i
 
 // NewWaitRequest is like NewFindRequest, but waits until the transaction is in a block with the client's
 // confirmations. It does not search before firstBlock, which should be a block from before the transaction was sent.
+// The code is CodeOutsideIndex if one of those blocks has left the index unsearched.
 func NewWaitRequest(owner *Client, transactionHash string, firstBlock, timeoutMilliseconds int64) (*Request, error) {
 	hash, err := parseTransactionHash(transactionHash)
 	err = errors.Join(err, checkBlockNumber("firstBlock", firstBlock))
@@ -108,7 +100,7 @@ func (h *History) GetBlock(offset int64) *AddressBlock {
 // FetchHistory returns the transactions that touch address, from block first up to last, which is a number, a hash
 // or "latest". The list is complete, or else the result is an error. Each of its fetches has the timeout of Fetch.
 func (c *Client) FetchHistory(address string, first int64, last string) (*History, error) {
-	parsedAddress, addressErr := parseAddress(address)
+	parsedAddress, addressErr := index.ParseAddress(address)
 	lastReference, lastErr := content.ParseReference(last)
 	if number, isNumber := lastReference.Number(); lastErr == nil && isNumber && first >= 0 && number < uint64(first) {
 		lastErr = fmt.Errorf("first is %d and last is %d, expected first <= last", first, number)
@@ -134,7 +126,7 @@ type AddressListener interface {
 // SubscribeAddress passes listener each block from first on, which is a number or "latest", with those of its
 // transactions that touch address. It never skips a block.
 func (c *Client) SubscribeAddress(address, first string, listener AddressListener) (*Subscription, error) {
-	parsedAddress, addressErr := parseAddress(address)
+	parsedAddress, addressErr := index.ParseAddress(address)
 	firstReference, err := content.ParseReference(first)
 	if _, isHash := firstReference.Hash(); isHash {
 		err = errors.New(`first is a hash, expected a number or "latest"`)

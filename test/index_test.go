@@ -130,6 +130,7 @@ func TestIndexOfALiveLedger(t *testing.T) {
 		assertFailure(t, run("history", busiest.Hex(), "--range", "9-39"), 4, "the index at block 10")
 		assertFailure(t, run("history", busiest.Hex(), "--range", "10-9999"), 3, "not yet available")
 		assertFailure(t, run("history", "0x12"), 2, "40 hexadecimal digits")
+		assertFailure(t, run("history", "0x5aAeb6035F3E94C9b9A09f33669435E7Ef1BeAed"), 2, "checksum")
 		assertFailure(t, run("get", "transaction", ledger.Hash{1}.Hex()), 4, "covers no earlier block")
 	})
 	t.Run("mobile", func(t *testing.T) { checkMobileIndex(t, mesh, scan, busiest, hash) })

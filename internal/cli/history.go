@@ -3,13 +3,12 @@ package cli
 import (
 	"encoding/json"
 	"fmt"
-	"strings"
 
-	"github.com/ethereum/go-ethereum/common"
 	"github.com/spf13/cobra"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
@@ -42,9 +41,9 @@ the range ends above the latest block, or 4 if the index does not cover it.`,
 	isJSON := command.Flags().Bool("json", false, "print one JSON object for each transaction")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		text := strings.TrimSpace(arguments[0])
-		if !common.IsHexAddress(text) {
-			return NewUsageError("address is %.80q, expected 0x and 40 hexadecimal digits", text)
+		address, err := index.ParseAddress(arguments[0])
+		if err != nil {
+			return NewUsageError("%v", err)
 		}
 		session, err := reading.openSession(command, hooks)
 		if err != nil {
@@ -55,7 +54,7 @@ the range ends above the latest block, or 4 if the index does not cover it.`,
 		if blocks.Last != units.NoLastBlock {
 			last = content.ByNumber(blocks.Last)
 		}
-		history, err := session.client.FetchHistory(session.ctx, common.HexToAddress(text), blocks.First, last)
+		history, err := session.client.FetchHistory(session.ctx, address, blocks.First, last)
 		if err != nil {
 			return err
 		}

@@ -205,7 +205,10 @@ export class NuvolaClient {
     return findTransaction(this.#buckets, encodeHex(parseHash('hash', hash)), options);
   }
 
-  /** Like `findTransaction`, but waits for the transaction, and outlasts failures of the mesh, until `signal` aborts. */
+  /**
+   * Like `findTransaction`, but waits for the transaction, and outlasts failures of the mesh, until `signal` aborts.
+   * The error is `OutsideIndexError` if a block has left the index unsearched.
+   */
   async waitForTransaction(hash: string, { firstBlock = 0, signal, onTrace }: WaitOptions = {}): Promise<ItemPiece> {
     const options = { signal: AbortSignal.any([this.#lifetime.signal, ...(signal ? [signal] : [])]), onTrace };
     return waitForTransaction(this.#buckets, encodeHex(parseHash('hash', hash)), parseInteger('firstBlock', firstBlock, 0), options);

@@ -1,4 +1,6 @@
-import { decodeHex, type Hex } from './bytes.js';
+import { keccak_256 } from '@noble/hashes/sha3.js';
+
+import { decodeHex, encodeHex, type Hex } from './bytes.js';
 import { describeError, InvalidInputError, quoteValue } from './errors.js';
 
 export const MAX_TREE_SIZE = 2 ** 40;
@@ -131,9 +133,21 @@ function parseIndexStart(value: unknown): number {
   return parseInteger('transaction_index.from_block', fields.from_block ?? 0, 0, MAX_TREE_SIZE);
 }
 
+/** Returns lowercase `digits` in the mixed case of EIP-55. */
+function addChecksum(digits: string): string {
+  const hashDigits = encodeHex(keccak_256(new TextEncoder().encode(digits))).slice(2);
+  return digits.replace(/[a-f]/g, (letter: string, offset: number) => (
+    hashDigits.charAt(offset) >= '8' ? letter.toUpperCase() : letter
+  ));
+}
+
+/** Digits in mixed case need their checksum, because the history of a mistyped address is empty. */
 export function parseAddress(value: unknown): Hex {
   const digits = typeof value === 'string' ? /^(?:0x)?([\da-f]{40})$/i.exec(value.trim())?.[1] : undefined;
-  return digits ? `0x${digits.toLowerCase()}` : rejectValue('address', value, '40 hexadecimal digits');
+  if (!digits) return rejectValue('address', value, '40 hexadecimal digits');
+  const lowercase = digits.toLowerCase();
+  const isValid = [lowercase, digits.toUpperCase(), addChecksum(lowercase)].includes(digits);
+  return isValid ? `0x${lowercase}` : rejectValue('address', value, 'a valid EIP-55 checksum or a single case');
 }
 
 function parseEntryUrl(name: string, value: unknown): string {

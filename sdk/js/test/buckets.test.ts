@@ -10,7 +10,9 @@ import {
   trustSigners, UnavailableError, VerificationError, verifyReply,
 } from '../src/index.js';
 import type { View } from '../src/mesh/view.js';
+import { parseAddress } from '../src/network.js';
 import { BucketReader } from '../src/transactions/buckets.js';
+import { waitForTransaction } from '../src/transactions/find.js';
 import { fetchHistory, followAddress } from '../src/transactions/history.js';
 import { type Bucket, RUN_STRIDE, verifyBucketSegment } from '../src/verify/bucket.js';
 import { loadDecoder } from '../src/verify/decoder.js';
@@ -140,4 +142,43 @@ test('a subscription resumes at its oldest block that is not final', async (t) =
   chain.finalCount = 5;
   await chain.replaceBlocks(3, 4, 'b');
   assert.deepEqual(resumeNumbers, [2, 2, 4, 5, 5, 5]);
+});
+
+/** Starts a wait for a transaction that no block has, and returns the list that receives its error. */
+async function startWait(chain: FakeChain, firstBlock: number, signal: AbortSignal): Promise<unknown[]> {
+  const errors: unknown[] = [];
+  waitForTransaction(chain.reader, `0x${'22'.repeat(32)}`, firstBlock, { signal })
+    .catch((error: unknown) => errors.push(error));
+  await waitForTasks();
+  return errors;
+}
+
+test('a wait fails if blocks have left the index before it searched them', async (t) => {
+  for (const firstBlock of [0, 2]) {
+    const chain = new FakeChain();
+    chain.finalCount = 4;
+    await chain.replaceBlocks(0, 6, 'a');
+    const errors = await startWait(chain, firstBlock, t.signal);
+    // Blocks 4 and 5 were searched, but were not final.
+    await chain.replaceBlocks(4, 513, 'b');
+    assert.ok(errors[0] instanceof OutsideIndexError);
+    assert.ok((await startWait(chain, 4, t.signal))[0] instanceof OutsideIndexError);
+  }
+});
+
+test('a wait continues while the blocks that leave the index have been searched', async (t) => {
+  const chain = new FakeChain();
+  await chain.replaceBlocks(0, 600, 'a');
+  chain.withheldNumbers.add(88);
+  const errors = await startWait(chain, 0, t.signal);
+  for (let count = 0; count < 4; count++) await chain.replaceBlocks(chain.hashes.length, 200, 'a');
+  assert.deepEqual(errors, []);
+});
+
+test('an address in mixed case needs its checksum', () => {
+  const address = '0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed';
+  for (const text of [address, address.slice(2), address.toLowerCase(), address.toUpperCase()]) {
+    assert.equal(parseAddress(text), address.toLowerCase());
+  }
+  assert.throws(() => parseAddress(address.replace('53', '35')), /checksum/);
 });

@@ -7,8 +7,16 @@ import {
 } from '../errors.js';
 import { type Bucket, computeFingerprint, listCandidates } from '../verify/bucket.js';
 import { countBlocks } from '../verify/checkpoint.js';
-import { type BucketRange, type BucketReader, repeatAfterReorganization, ReplacedError, runScoped } from './buckets.js';
+import {
+  type BucketRange, type BucketReader, RECENT_BLOCK_COUNT, repeatAfterReorganization, ReplacedError, runScoped,
+} from './buckets.js';
 import { followHeads } from './follow.js';
+
+/**
+ * Bounds the blocks below the head that a wait needs in the index if they are not final, or if it has no first block.
+ * The rest of the index is the time that the wait may lag without an error.
+ */
+const MAX_REQUIRED_DEPTH = RECENT_BLOCK_COUNT / 2;
 
 /** Configures the wait for a transaction. */
 export interface WaitOptions extends FetchOptions {
@@ -43,16 +51,29 @@ export async function findTransaction(reader: BucketReader, hash: Hex, options: 
 export async function waitForTransaction(
   reader: BucketReader, hash: Hex, firstBlock: number, callerOptions: FetchOptions,
 ): Promise<ItemPiece> {
-  reader.requireIndex();
+  const fromBlock = reader.requireIndex();
   return runScoped(callerOptions, async (options) => {
-    for await (const { number, hash: lastHash } of followHeads(reader.source.client, options.signal)) {
+    /** The oldest block that the wait still has to search. */
+    let requiredBlock = firstBlock > 0 ? firstBlock : undefined;
+    for await (const { number, hash: lastHash, checkpoint } of followHeads(reader.source.client, options.signal)) {
+      const oldestRequired = number + 1 - MAX_REQUIRED_DEPTH;
+      requiredBlock ??= Math.max(oldestRequired, fromBlock);
+      let first: number;
       try {
-        const first = Math.max(firstBlock, reader.getStart());
-        const piece = first <= number && await searchRange(reader, hash, { first, last: number, lastHash }, options);
+        first = Math.max(firstBlock, reader.getStart());
+        if (first > number) continue;
+        const piece = await searchRange(reader, hash, { first, last: number, lastHash }, options);
         if (piece) return piece;
       } catch (error) {
-        if (!(error instanceof UnavailableError || error instanceof NotYetAvailableError)) throw error;
+        if (error instanceof UnavailableError || error instanceof NotYetAvailableError) continue;
+        throw error;
       }
+      if (requiredBlock < first) {
+        const gap = `blocks ${requiredBlock} to ${first - 1} are unsearched`;
+        throw new OutsideIndexError(`transaction ${hash} is not in blocks ${first} to ${number}, and ${gap}`);
+      }
+      // A reorganization can put the transaction in a block that is not final.
+      requiredBlock = Math.max(requiredBlock, oldestRequired, Math.min(number + 1, checkpoint?.size ?? 0));
     }
     throw options.signal.reason;
   });
