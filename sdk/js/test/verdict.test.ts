@@ -44,6 +44,8 @@ async function checkClient(expected: VerdictCase): Promise<void> {
   if (outcome === 'ok') assert.deepEqual(await result, { ...(await result), hash: computeBlockHash(number), ...labels });
   else await assert.rejects(result, { name: ERROR_NAMES[outcome], message: new RegExp(message) });
   assert.equal(client.getStats().rejectedCount, 0);
+  // A probe of a silent peer would otherwise take its timeout from the mocked clock of a later test.
+  client.close();
 }
 
 /** By hash, only a proof of absence gives null. */
@@ -53,6 +55,7 @@ async function checkProvider(expected: VerdictCase): Promise<void> {
   if (expected.outcome === 'ok') assert.equal(((await result) as { hash: string }).hash, hash);
   else if (expected.outcome === 'not_found') assert.equal(await result, null);
   else await assert.rejects(result, { code: -32603 });
+  client.close();
 }
 
 for (const [name, expected] of Object.entries(CASES)) {
