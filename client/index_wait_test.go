@@ -38,10 +38,18 @@ func TestWaitFailsIfUnsearchedBlocksHaveLeftTheIndex(t *testing.T) {
 		}
 		m.publishRoots(5, len(m.hashes), m.Nodes...)
 		results = append(results, startWait(t, reader, 4))
+		// The searches take about as long as a checkpoint is fresh, so the signers sign the same head again.
+		renewCheckpoint := func() { m.publishBlocks(len(m.hashes), 0, 1) }
 		for _, result := range results {
+			for len(result) == 0 {
+				time.Sleep(10 * time.Second)
+				renewCheckpoint()
+			}
 			testmesh.RequireError(t, <-result, client.ErrOutsideIndex)
 		}
-		piece, err := reader.WaitForTransaction(t.Context(), m.getHash(500, 1), 1)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		defer cancel()
+		piece, err := reader.WaitForTransaction(ctx, m.getHash(500, 1), 1)
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "block hash", piece.Hash, m.hashes[500])
 	})

@@ -26,6 +26,9 @@ More processes would gain at most 3 minutes, and take cores from the tests that 
 | F490 | `TestHoldersReadOnlyWhatTheySend` | 4 of 8 | It counts the reads of the whole process. The random phase of the shared timers decided whether repair's first spot checks, which read whole records, fell into the fetch | The fetch starts after them, with the same limit: 30 of 30 pass |
 | F491 | `TestHintedTransactionsAndFeesEqualGeth` | 48 of 3,000 replies of geth | Geth's `eth_feeHistory` writes each blob base fee from two goroutines' results, in their order of arrival. For the first block of Cancun it then sometimes reports 0 instead of 1 | The expected fee of each block is geth's for that block alone. The whole reply is still compared |
 | F492 | `sdk/js/test/verdict.test.ts` passed, and its process did not exit | 7 of about 270 | The probes of two cases' silent peers were still open when a later test advanced the mocked `performance.now` by 610 s. Their timers took that for a pause, and renewed their timeouts by the mocked clock. A lost abort signal and an endless query were wrong guesses | Each case closes its client. With the mock held for 450 ms right after those cases, 3 of 3 runs hung before, and none after |
+| F493 | `TestWaitFailsIfUnsearchedBlocksHaveLeftTheIndex` hung | 2 of about 50 | Its searches take about as long as its only checkpoint is fresh. After that the client rightly refused every block, and the last wait had no deadline | The signers sign the same head again every 10 s, and the last wait has a deadline: 70 of 70 pass |
+
+The SDK's test "is preceded by a request after an outage with refused connections" failed in 1 of 10 runs of the suite, beside 56 more Node.js processes and the race detector. Its last request left 2 ms before the outage ended, and no reply was verified in the remaining second. It is unchanged.
 
 ## Limits that depend on the node IDs
 
