@@ -173,7 +173,7 @@ That is from the runtime's source. No trace confirmed it, but removing the funct
   At de88ea5 the p99 was 741 to 1,130 ms in runs of 60 s. Other commits lie between that and the second row, and between the second and the third, so neither gain is isolated.
 - A wrong guess: the largest spikes came about every 12 s, so the simultaneous prefetches of a new block seemed to be a second cause. Spreading them gains 1 to 6 ms, about the noise.
 
-The final comparison, with the commands of [Performance](../docs/performance.md#the-reference-link), and no failure:
+The final comparison, with `scenario peak --churn 20%` and either `--nodes 400 --blocks 1500 --duration 40s` or `--nodes 800 --blocks 2000`, and no failure:
 
 | Nodes | Commit | p50, ms | p99, ms | Body p50; p99, ms | Client, ms | Node, ms |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -106,3 +106,51 @@ In the sampled runs of the first two rows, the machine was over 90% busy during 
 
 **Half of the nodes at e161c7d,** once, on 4 cores: 36 nodes of each release with 10 Mbit/s, new blocks of 500 kB, and 25 fetches/s of which 60% were bunched at the tip. None of 1,256 failed or was wrong,
 and new blocks had a p99 of 1,188 ms. Caches of both releases filled, no slot lacked a block, and no node rejected another's data. With 30% then paused, wallets of both releases returned equal bytes in 50 of 50 reads.
+
+Earlier crowds ran on 800 nodes over 20 to 36 machines, with 30% down, before leases and slots:
+
+| Case | Limit | Result |
+| --- | --- | --- |
+| `flash` at 07fa341, 2 runs; 2 from one carrier address | No failure; p99 2 s | None failed; p50 1.1 to 1.3 s, **p99 2.5; 2.7 to 3.0 s**. Other blocks: p99 under 0.5 s. In the busiest second, the nodes' machines were 67 to 83% busy, and the crowd's 32 to 43% |
+| The same at c8b4b4c, 3 runs of **only 270 requests/s**; 3 of 285 from one carrier address | The same | None failed; p50 1.0 to 1.2 s, **p99 2.3 to 2.6; 2.4 to 2.5 s**. Other blocks: under 0.5 s. Machines: 42 to 53%, and 29 to 38% |
+
+## fc97a6ef against 07c30b2
+
+`scenario production --dir /dev/shm/r --keep`, three runs each, in turns, with the columns and the machine type of [the runs above](#runs-of-scenario-production). No fetch failed or was wrong, and P1, P2, P4 and P5 held.
+This scenario prints no verdict for P3. It requires instead that no request with a floor under 5 s fails, and a p99 under 2,000 ms where the floor is under 1 s, which is the last column. Every run missed the same six targets.
+
+| Commit | Requests per fetch | Upload per byte | CPU ms, nodes + clients; steal | Recent header, `wifi`: p50; p99 | Payload p99 over its floor's: native; all clients | First header: requests | Largest node; volunteer, MB | p99, floor under 1 s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 07c30b2 | 9.7 | **1.72** | **22.9 + 23.0**; 0.1% | 50; 285 | **1.45**, 1.14, 1.06; **2.61, 1.42**, 1.23 | **9.1** | **213**; 93 | 1,571 |
+| 07c30b2 | 9.7 | **1.67** | **20.7 + 22.1**; 0.1% | 50; 282 | **1.45**, 1.19, 1.09; **2.69, 1.41**, 1.22 | **9.0** | **205**; 99 | 1,537 |
+| 07c30b2 | 9.6 | **1.70** | **21.9 + 22.7**; 0.1% | 50; 284 | **1.45**, 1.19, 1.09; **2.62, 1.42**, 1.13 | **9.0** | **204**; 100, rounded | 1,536 |
+| fc97a6ef | 9.6 | **1.64** | **18.8 + 22.3**; 0% | 50; 283 | **1.39**, 1.23, 1.10; **2.33, 1.38**, 1.16 | **8.4** | **204**; 97 | 1,416 |
+| fc97a6ef | 9.6 | **1.60** | **20.1 + 23.7**; 0.2% | 50; 283 | **1.51**, 1.20, 1.07; **2.53, 1.35**, 1.13 | **8.3** | **216; 101** | 1,451 |
+| fc97a6ef | 9.6 | **1.59** | **19.6 + 23.2**; 0% | 50; 284 | **1.42**, 1.18, 1.16; **2.29, 1.34**, 1.27 | **8.3** | **200**; 91 | 1,373 |
+
+- **One figure got worse in every run:** the p99 of a new wallet's first header with 30% down was 864, 858 and 886 ms, against 815, 801 and 802. Its p50 stayed at 261 to 263. The cause was not traced.
+- After the warm-up, nodes lacked 1,617, 1 and 9 near copies, against 18,968, 8,057 and 12,200. So the runs of 07c30b2 also carry more background transfers, which may explain part of the differences in upload and node CPU.
+- The p99 of all requests was 4,312, 4,242 and 4,236 ms, against 4,275, 4,258 and 4,276. A whole run took 5,004 to 5,263 s of CPU, against 5,079 to 5,529. Neither is a gain.
+- Pages are emulated, and 32d151eb changed the emulation to follow the SDK's referrals, so their figures include that change.
+- The third run of 07c30b2 had 7% steal before the fault.
+
+## 16b8721d against 07c30b2
+
+`peak --nodes 400 --blocks 1500 --churn 20% --duration 40s --dir /dev/shm/r`, three runs each, in turns, on 32 cores that ran nothing else. No fetch of 29,735 failed or was wrong, and P1 to P5 held.
+
+| Commit | p50 | p99 | CPU per fetch, ms (limit 6) | Of that, in nodes |
+| --- | --- | --- | --- | --- |
+| 07c30b2 | 92, 92, 92 | 337, 342, 337 | **9.8, 9.6, 9.9** | 6.7, 6.5, 7.0 |
+| 16b8721d | 92, 91, 91 | 335, 339, 336 | **9.2, 10.0, 9.0** | 6.3, 6.9, 6.1 |
+
+The median CPU per fetch is 6% lower, but one run is above all those of 07c30b2, so these runs establish no gain.
+
+`recovery --nodes 400 --trigger delay-30,pause,load --dir /dev/shm/r` ran once at 16b8721d, on the same machine, and **failed.** No answer was wrong, and P1, P2, P4 and P5 held.
+
+| Trigger | p99 before; during; after | Failed during; after | Recovery, s | Worst requests per fetch over the usual 7.9 (limit 3) |
+| --- | --- | --- | --- | --- |
+| `delay-30` | 344; 532; 358 | 0; 0 | 2 | 1.40 |
+| `pause` | 344; infinite; 351 | 3,600; 0 | 3 | **3.24** |
+| `load` | 344; infinite; 365 | 3,103; 0 | 7 | 2.26 |
+
+**F530:** `pause` took 2.72 times the requests in the one run of a9f772a. 07c30b2 was not run, and the run was not repeated, so neither the cause nor the variation between runs is known.

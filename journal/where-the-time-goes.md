@@ -78,6 +78,30 @@ With 30% down, the machine was 27 to 29% in user mode, 15 to 16% in the system a
 - **Upload.** Fills fell from 0.43 to 0.05 bytes per verified byte. A third of the fetches pass through a gateway, which sends them a second time, so 1.25 needs pages that fetch from holders.
 - **CPU** fell by an eighth. [The scheduler, system calls and the link emulator](cpu-per-fetch.md#productions-traffic) alone exceed the target.
 
+## fc97a6ef in `scenario production`
+
+This also has the client's state machine, referrals for pages, and cheaper repair. The method is the same, and [the record](regression.md#fc97a6ef-against-07c30b2) has the three runs and those of 07c30b2 between them.
+
+| Fetch | All up: p50; p99 | 30% down: p50; p99 | Limit, 30% down | The slowest 1% with 30% down: lookup + transfer + hold, of a floor | Why |
+| --- | --- | --- | --- | --- | --- |
+| Recent header, native, `wifi` | 49; 278-279 | 50; 283-284 | 40; 40 | 130-169 + 0 + 146-191, of 40 | They wait for a quorum. 81 to 94% are new clients |
+| The same, `cellular` | 94; 352-359 | 94; 379-380 | 81; 81 | Not recorded | |
+| Recent header, page, `wifi` | 50; 723-726 | 51-52; 727-798 | 70; 150 | Not measured | |
+| Old header, native, `wifi` | 99; 279-314 | 100-103; 472-478 | 80; 270 | Not recorded | |
+| Payload, native, `wifi` | 231-236; 656-667 | 248-250; 809-871 | 186; 578-581 | 304-440 + 468-642 + 0, of 203-227 | 48 to 67% are new clients, and a holder refused 24 to 57% |
+| The same, `cellular` | 730-743; 1,910-2,019 | 711-719; 1,880-1,965 | 642-650; 1,597-1,639 | 415-449 + 1,310-1,686 + 0, of 824-1,097 | 56 to 83% are new clients, and 6 to 39% stalled |
+| The same, `weak` | 2,860-2,956; 7,950-9,309 | 2,830-2,939; 8,080-9,071 | 2,590-2,600; 7,533-7,810 | 569-774 + 4,273-7,124 + 0, of 3,630-4,921 | The downlink |
+| Payload, page, `wifi` | 328-333; 1,317-1,352 | 357-363; 1,354-1,523 | 210; 594-633 | Not measured | |
+| The same, `cellular` | 752-783; 2,128-2,430 | 783-790; 2,205-2,449 | 619-626; 1,674-1,699 | Not measured | |
+
+With 30% down, the machine was 25 to 27% in user mode, 14% in the system and 59 to 61% idle, with no I/O wait and at most 0.2% steal. The comparisons are with 07c30b2.
+
+- **Within twice the limit at p99:** native payloads on every link, old headers, and pages' payloads on `cellular`. **Not within it:** recent headers, at 7 times on `wifi`, 4.7 on `cellular` and about 5 in a page, and pages' payloads on `wifi`, at 2.2 to 2.6.
+- **Latency.** Pages' payloads on `wifi` went from 377-381; 1,549-1,729 to the figures above. Native payloads did not change. A new wallet's first header got slower at p99, from 801-815 to 858-886.
+- **Requests.** Per fetch of any client, nodes receive at most 1.0 inventories, against 3.5 to 4.1, and 2.6 to 2.8 liveness probes, against 3.7 to 3.8. Credits stayed at 1.4, and first-wave requests at about 2.
+- **Upload** fell from 1.67-1.72 to 1.59-1.64 bytes per verified byte. HTTPS still accounts for 0.16, and fills for 0.03 to 0.04.
+- **CPU** of nodes fell from 20.7-22.9 to 18.8-20.1 ms per fetch. Clients took 22.3 to 23.7, against 22.1 to 23.0, and are now the larger part. The ranges of the sums overlap.
+
 ## 20,000 nodes
 
 The method is that of the first section, with [these changes](scale.md#with-leases-and-slots): 120 of the 160 machines run the clients, the load lasts 160 s with the fault at 50 s, and the rows cover every request that was sent.
