@@ -154,3 +154,12 @@ The median CPU per fetch is 6% lower, but one run is above all those of 07c30b2,
 | `load` | 344; infinite; 365 | 3,103; 0 | 7 | 2.26 |
 
 **F530:** `pause` took 2.72 times the requests in the one run of a9f772a. 07c30b2 was not run, and the run was not repeated, so neither the cause nor the variation between runs is known.
+
+## The seeds, with the state machine
+
+One run each at d41a95b7, on 32 cores that ran nothing else. No fetch failed or was wrong, and P1 to P5 held.
+
+| Scenario | Result |
+| --- | --- |
+| `seed-outage` | New wallets after the fault: p99 400 ms, against a target of 600, at 8.9 requests per fetch |
+| `seed-load`, 6,000 wallets/s | No dropped request, p99 172 ms, at 7.0 requests per wallet |
