@@ -153,7 +153,7 @@ The median CPU per fetch is 6% lower, but one run is above all those of 07c30b2,
 | `pause` | 344; infinite; 351 | 3,600; 0 | 3 | **3.24** |
 | `load` | 344; infinite; 365 | 3,103; 0 | 7 | 2.26 |
 
-**F530:** `pause` took 2.72 times the requests in the one run of a9f772a. 07c30b2 was not run, and the run was not repeated, so neither the cause nor the variation between runs is known.
+**F530:** `pause` took 2.72 times the requests in the one run of a9f772a. One run of 07c30b2, with `--trigger delay-30,pause` on another idle machine, also **missed, at 3.20,** so the miss precedes the state machine. Neither its cause nor the variation between runs is known.
 
 ## The seeds, with the state machine
 
