@@ -44,7 +44,7 @@ func (h *Harness) reportItems(start, fault, end resourceSample) {
 		return
 	}
 	judged := r.all.selectEntries(
-		func(e history.Entry) bool { return !e.IsWarmUp && !e.IsNewClient && e.IsRecent() && !isTooNew(e) },
+		func(e history.Entry) bool { return !e.IsWarmUp && !e.IsNewClient && e.IsRecent() && !e.IsTooNew() },
 	)
 	r.before = judged.selectEntries(func(e history.Entry) bool { return e.GetOffset() < h.load.faultAt })
 	r.after = judged.selectEntries(func(e history.Entry) bool { return e.GetOffset() >= h.load.faultAt })

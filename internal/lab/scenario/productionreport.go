@@ -9,7 +9,6 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/lab/check"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
-	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 )
 
@@ -25,8 +24,6 @@ const (
 	maxFirstHeaderRequests = 8
 	maxPollP99             = 500 * time.Millisecond
 	maxResidentMegabytes   = 100
-	// A request whose floor is maxCoveredFloorMs or more may fail: its link is too slow for its piece.
-	maxCoveredFloorMs = 5000
 	// The latency bound of P3 applies where the floor leaves half of it.
 	maxP3FloorMs = check.MaxP99Ms / 2
 )
@@ -48,15 +45,6 @@ type ProductionReport struct {
 	Digest string `json:"digest"`
 }
 
-// isTooNew reports whether the right answer was "not yet available", which has no piece.
-func isTooNew(e history.Entry) bool { return e.Outcome == history.NotYetAvailable && !e.IsFailure() }
-
-func isHeader(e history.Entry) bool {
-	return e.Kind == workload.KindHeader && !e.IsPoll() && !isTooNew(e)
-}
-
-func isPayload(e history.Entry) bool { return e.Kind != workload.KindHeader && !isTooNew(e) }
-
 func isOnLink(class string) func(history.Entry) bool {
 	return func(e history.Entry) bool { return e.LinkClass == class }
 }
@@ -66,23 +54,6 @@ func isFloorBelow(limitMs float64) func(history.Entry) bool {
 }
 
 var (
-	recentHeaders = history.Subset{Name: "recent header", Contains: func(e history.Entry) bool {
-		return isHeader(e) && e.IsRecent()
-	}}
-	oldHeaders = history.Subset{Name: "old header", Contains: func(e history.Entry) bool {
-		return isHeader(e) && !e.IsRecent()
-	}}
-	payloads     = history.Subset{Name: "payload", Contains: isPayload}
-	pieceClasses = []history.Subset{
-		recentHeaders,
-		oldHeaders,
-		payloads,
-		{Name: "recent payload", Contains: func(e history.Entry) bool { return isPayload(e) && e.IsRecent() }},
-		{Name: "old payload", Contains: func(e history.Entry) bool { return isPayload(e) && !e.IsRecent() }},
-		{Name: "not yet available", Contains: isTooNew},
-		{Name: "poll", Contains: history.Entry.IsPoll},
-	}
-
 	nativeClients = history.Subset{Name: "native", Contains: hasUDP}
 	pageClients   = history.Subset{Name: "page", Contains: history.Entry.IsBrowser}
 	allClients    = history.Subset{Name: "all", Contains: func(history.Entry) bool { return true }}
@@ -142,7 +113,7 @@ func (r *productionReporter) reportLatencies() {
 			formatQuantiles(s.LatencyMs), formatQuantiles(s.FloorMs), formatQuantiles(s.ExcessMs), s.FailureCount)
 	}
 	r.addDigestLine("p50/p99 ms: before, 30%% down (floor) excess")
-	for _, piece := range pieceClasses {
+	for _, piece := range history.PieceClasses {
 		for _, client := range clientClasses {
 			for _, link := range history.LinkClasses {
 				beforeEntries := r.before.selectEntries(piece.Contains, client.Contains, isOnLink(link))
@@ -168,23 +139,23 @@ func (r *productionReporter) reportLatencies() {
 func isInDigest(piece, client, link string) bool {
 	isNative := client == nativeClients.Name
 	switch piece {
-	case payloads.Name:
+	case history.Payloads.Name:
 		return isNative || client == pageClients.Name && link != netsim.ClassWeak
-	case recentHeaders.Name:
+	case history.RecentHeaders.Name:
 		return isNative && link != netsim.ClassWeak || client == pageClients.Name && link == netsim.ClassWifi
 	}
-	return piece == oldHeaders.Name && isNative && link == netsim.ClassWifi
+	return piece == history.OldHeaders.Name && isNative && link == netsim.ClassWifi
 }
 
 func (r *productionReporter) requireLatencies() {
-	headers := r.after.selectEntries(recentHeaders.Contains, hasUDP, isOnLink(netsim.ClassWifi)).computeStatistics()
+	headers := r.after.selectEntries(history.RecentHeaders.Contains, hasUDP, isOnLink(netsim.ClassWifi)).computeStatistics()
 	r.Require("p50 ms, recent header, native wifi", float64(headers.LatencyMs.P50), AtMost(maxRecentHeaderP50Ms))
 	r.RequireP99("recent header, native wifi", headers, maxRecentHeaderP99)
 	r.digest.WriteString("payload p99/floor p99 by link:")
 	for _, client := range []history.Subset{nativeClients, allClients} {
 		r.digest.WriteString(" " + client.Name)
 		for _, link := range history.LinkClasses {
-			statistics := r.after.selectEntries(isPayload, client.Contains, isOnLink(link)).computeStatistics()
+			statistics := r.after.selectEntries(history.Entry.IsPayload, client.Contains, isOnLink(link)).computeStatistics()
 			ratio := float64(statistics.LatencyMs.P99 / statistics.FloorMs.P99)
 			r.Require("payload p99 over its floor's p99, "+client.Name+" "+link, ratio, AtMost(maxPayloadFloorRatio))
 			fmt.Fprintf(&r.digest, " %.2f", ratio)
@@ -202,13 +173,13 @@ func (r *productionReporter) reportWaits() {
 		table.AddRow("%s\t%s\t%s\t%s", piece, link, set, w.FormatColumns())
 	}
 	r.addDigestLine("slowest 1%%, native, down: lookup+transfer+hold ms (floor); %% new/busy/stalled/https")
-	for _, piece := range []history.Subset{recentHeaders, oldHeaders, payloads} {
+	for _, piece := range []history.Subset{history.RecentHeaders, history.OldHeaders, history.Payloads} {
 		for _, link := range history.LinkClasses {
 			entries := r.after.selectEntries(piece.Contains, hasUDP, isOnLink(link))
 			addRow(piece.Name, link, "all", history.ComputeWaits(entries))
 			w := history.ComputeWaits(history.SelectSlowest(entries))
 			addRow(piece.Name, link, "slowest 1%", w)
-			if piece.Name == payloads.Name || piece.Name == recentHeaders.Name && link == netsim.ClassWifi {
+			if piece.Name == history.Payloads.Name || piece.Name == history.RecentHeaders.Name && link == netsim.ClassWifi {
 				r.addDigestLine(" %s %s %.0f+%.0f+%.0f (%.0f); %.0f/%.0f/%.0f/%.0f", piece.Name, link, w.LookupMs,
 					w.TransferMs, w.HoldMs, w.FloorMs, w.NewClientPercent, w.BusyPercent, w.StalledPercent, w.HTTPSPercent)
 			}
@@ -254,7 +225,7 @@ func (r *productionReporter) reportRequestCounts(phase string, costs Costs) {
 }
 
 func (r *productionReporter) reportFirstHeaders() {
-	isFirst := func(e history.Entry) bool { return e.IsNewClient && isHeader(e) && hasUDP(e) }
+	isFirst := func(e history.Entry) bool { return e.IsNewClient && e.IsHeader() && hasUDP(e) }
 	before := r.before.selectEntries(isFirst)
 	after := r.after.selectEntries(isFirst)
 	latency := after.computeStatistics().LatencyMs
@@ -279,7 +250,7 @@ func (r *productionReporter) reportHealth(residentMegabytesByPID map[int]float64
 		delete(residentMegabytesByPID, node.PID)
 	}
 	volunteerResident := history.ComputeQuantiles(slices.Collect(maps.Values(residentMegabytesByPID)))
-	failed := r.all.selectEntries(history.Entry.IsFailure, isFloorBelow(maxCoveredFloorMs))
+	failed := r.all.selectEntries(history.Entry.IsFailure, isFloorBelow(history.MaxCoveredFloorMs))
 	for _, entry := range failed[:min(len(failed), maxLoggedFailureCount)] {
 		r.Logf("failed, %s on %s with a floor of %.0f ms: %s", entry.ClientType, entry.LinkClass, entry.FloorMs, entry)
 	}

@@ -41,6 +41,7 @@ type Config struct {
 	HashCacheFile string        `json:"hash_cache_file,omitempty"`
 
 	HasTransfers bool                `json:"transfers,omitempty"`
+	RecentCount  uint64              `json:"recent_count,omitempty"`
 	EmptyCount   uint64              `json:"empty_count,omitempty"`
 	FastPhase    synthetic.FastPhase `json:"fast_phase,omitzero"`
 
@@ -72,6 +73,7 @@ func (c Config) BuildSyntheticConfig() synthetic.Config {
 		FinalityDepth: cmp.Or(c.FinalityDepth, synthetic.DefaultFinalityDepth),
 		StartTime:     c.StartTime,
 		HashCacheFile: c.HashCacheFile,
+		RecentCount:   c.RecentCount,
 		EmptyCount:    c.EmptyCount,
 		HasTransfers:  c.HasTransfers,
 		FastPhase:     c.FastPhase,
@@ -99,6 +101,9 @@ func (c Config) FormatArguments() []string {
 		arguments := c.formatLedgerArguments()
 		if c.EmptyCount != 0 || c.FastPhase != (synthetic.FastPhase{}) {
 			arguments = append(arguments, c.formatPhaseArguments()...)
+		}
+		if c.RecentCount != 0 {
+			arguments = append(arguments, "--recent-blocks", strconv.FormatUint(c.RecentCount, 10))
 		}
 		if c.HasTransfers {
 			arguments = append(arguments, "--transfers")
@@ -157,6 +162,9 @@ func (c Config) CheckSameLedger(original Config) error {
 	}
 	if c.IsSynthetic() && c.HasTransfers != original.HasTransfers {
 		return fmt.Errorf("--transfers is %t, but was %t", c.HasTransfers, original.HasTransfers)
+	}
+	if c.IsSynthetic() && c.RecentCount != original.RecentCount {
+		return fmt.Errorf("--recent-blocks is %d, but was %d", c.RecentCount, original.RecentCount)
 	}
 	actual := append(c.formatLedgerArguments(), c.formatPhaseArguments()...)
 	expected := append(original.formatLedgerArguments(), original.formatPhaseArguments()...)

@@ -30,6 +30,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.Var((*units.Size)(&c.LiveBlockSize), "live-block-size", "mean size of new synthetic blocks")
 	flags.DurationVar(&c.BlockInterval, "block-interval", defaultBlockInterval, "time between new synthetic blocks; 0 produces none")
 	flags.BoolVar(&c.HasTransfers, "transfers", false, "half of the synthetic transactions are ERC-20 transfers, and a few addresses are far busier than the rest")
+	flags.Uint64Var(&c.RecentCount, "recent-blocks", 0, "the last `N` initial synthetic blocks have --live-block-size")
 	flags.Uint64Var(&c.EmptyCount, "empty-blocks", 0, "the first `N` new synthetic blocks have no transactions")
 	flags.Uint64Var(&c.FastPhase.Count, "fast-blocks", 0, "`N` new synthetic blocks appear --fast-interval apart")
 	flags.Uint64Var(&c.FastPhase.Offset, "fast-offset", 0, "`N` new synthetic blocks precede the --fast-blocks")

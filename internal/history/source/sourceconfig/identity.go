@@ -14,7 +14,7 @@ func (c Config) GetIdentity() (string, error) {
 	var err error
 	switch {
 	case kind == kindSynthetic:
-		location = fmt.Sprint(c.formatLedgerArguments(), c.formatPhaseArguments(), c.HasTransfers)
+		location = fmt.Sprint(c.formatLedgerArguments(), c.formatPhaseArguments(), c.HasTransfers, c.RecentCount)
 	case kind == kindEra:
 		location, err = filepath.Abs(expandHome(location))
 	case isURLFile:

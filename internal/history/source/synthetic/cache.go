@@ -25,6 +25,10 @@ const (
 	cacheHeaderSize = 40
 	// transfersFlag is added to the block size of a ledger with Config.HasTransfers.
 	transfersFlag = 1 << 63
+	// With Config.RecentCount, the block size also holds that count and the live block size, from these bits on.
+	liveSizeShift    = 24
+	recentCountShift = 48
+	sizeMask         = 1<<liveSizeShift - 1
 	// lockPollInterval is how often a process checks whether another one has
 	// finished building the cache.
 	lockPollInterval = 20 * time.Millisecond
@@ -41,6 +45,9 @@ type cacheHeader struct {
 
 func newCacheHeader(config Config) cacheHeader {
 	header := cacheHeader{[len(cacheMagic)]byte([]byte(cacheMagic)), cacheVersion, config.Seed, config.BlockCount, uint64(config.BlockSize)}
+	if config.RecentCount > 0 {
+		header.BlockSize |= uint64(config.LiveBlockSize)<<liveSizeShift | config.RecentCount<<recentCountShift
+	}
 	if config.HasTransfers {
 		header.BlockSize |= transfersFlag
 	}
@@ -48,7 +55,10 @@ func newCacheHeader(config Config) cacheHeader {
 }
 
 func (h cacheHeader) String() string {
-	text := fmt.Sprintf("seed %d, block count %d and block size %d", h.Seed, h.BlockCount, h.BlockSize&^transfersFlag)
+	text := fmt.Sprintf("seed %d, block count %d and block size %d", h.Seed, h.BlockCount, h.BlockSize&sizeMask)
+	if recentCount := h.BlockSize >> recentCountShift & MaxRecentCount; recentCount > 0 {
+		text += fmt.Sprintf(" with %d recent blocks of size %d", recentCount, h.BlockSize>>liveSizeShift&sizeMask)
+	}
 	if h.BlockSize&transfersFlag != 0 {
 		text += " with transfers"
 	}

@@ -25,6 +25,8 @@ const (
 	MaxBlockSize = 10_000_000
 	// MaxBlockCount limits the initial blocks to about 10 GB of header links.
 	MaxBlockCount = 100_000_000
+	// MaxRecentCount is over 4 days of blocks, and fits the header of the hash cache.
+	MaxRecentCount = 1<<15 - 1
 	// MaxFinalityDepth is more than a week of blocks. It bounds ReorgDepth, and
 	// so the recursion that links orphaned blocks.
 	MaxFinalityDepth = 1 << 16
@@ -42,7 +44,7 @@ type FastPhase struct {
 }
 
 // Config describes a synthetic ledger. The hashes of final blocks depend only on
-// Seed, BlockCount, BlockSize, LiveBlockSize, EmptyCount and HasTransfers.
+// Seed, BlockCount, BlockSize, LiveBlockSize, RecentCount, EmptyCount and HasTransfers.
 type Config struct {
 	// Seed selects the ledger.
 	Seed uint64
@@ -54,6 +56,8 @@ type Config struct {
 	// LiveBlockSize is that mean over the blocks after the initial ones. 0 means
 	// DefaultLiveBlockSize.
 	LiveBlockSize int64
+	// RecentCount is the number of last initial blocks that have the size of live ones. BlockSize is the mean of the others.
+	RecentCount uint64
 	// EmptyCount is the number of first live blocks that have no transactions.
 	EmptyCount uint64
 	// HasTransfers makes every second transaction an ERC-20 transfer, and draws senders, recipients and tokens
@@ -105,6 +109,8 @@ func (c Config) Validate() error {
 		return fmt.Errorf("block size is %d bytes, expected %d to %d", c.BlockSize, MinBlockSize, MaxBlockSize)
 	case c.LiveBlockSize < MinBlockSize || c.LiveBlockSize > MaxBlockSize:
 		return fmt.Errorf("live block size is %d bytes, expected %d to %d", c.LiveBlockSize, MinBlockSize, MaxBlockSize)
+	case c.RecentCount > min(c.BlockCount, MaxRecentCount):
+		return fmt.Errorf("recent block count is %d, limit is %d", c.RecentCount, min(c.BlockCount, MaxRecentCount))
 	case c.BlockInterval < 0:
 		return fmt.Errorf("block interval is %s, expected 0 or more", c.BlockInterval)
 	case c.FastPhase.Count > 0 && (c.FastPhase.Interval <= 0 || c.FastPhase.Interval > c.BlockInterval):

@@ -50,3 +50,25 @@ func TestOnlyTheFirstLiveBlocksAreEmpty(t *testing.T) {
 		}
 	}
 }
+
+func TestRecentBlocksHaveTheSizesOfLiveOnes(t *testing.T) {
+	config := Config{Seed: 1, BlockCount: 10, LiveBlockSize: 1_100_000}.applyDefaults()
+	plain := newSizeModel(config)
+	config.BlockCount = 25
+	config.RecentCount = 15
+	model := newSizeModel(config)
+	for number := range uint64(30) {
+		key := blockID{number: number}.deriveKey(config.Seed)
+		if actual, expected := model.computePayloadSize(number, key), plain.computePayloadSize(number, key); actual != expected {
+			t.Errorf("block %d has a payload of %d bytes, expected %d", number, actual, expected)
+		}
+	}
+	const expected = "seed 1, block count 25 and block size 75000 with 15 recent blocks of size 1100000"
+	if actual := newCacheHeader(config).String(); actual != expected {
+		t.Errorf("the cache header is %q, expected %q", actual, expected)
+	}
+	config.RecentCount = 26
+	if config.Validate() == nil {
+		t.Error("26 recent blocks of 25 are accepted")
+	}
+}

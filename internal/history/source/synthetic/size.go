@@ -28,7 +28,9 @@ const (
 
 // sizeModel assigns a payload size to each block.
 type sizeModel struct {
+	// initialCount omits Config.RecentCount.
 	initialCount uint64
+	firstEmpty   uint64
 	emptyCount   uint64
 	// initialScale and liveScale are the payload bytes of a block of weight 1.
 	initialScale, liveScale float64
@@ -38,13 +40,14 @@ type sizeModel struct {
 // configured mean size, even if they are few or truncated at maxPayloadSize.
 func newSizeModel(config Config) sizeModel {
 	model := sizeModel{
-		initialCount: config.BlockCount,
+		initialCount: config.BlockCount - config.RecentCount,
+		firstEmpty:   config.BlockCount,
 		emptyCount:   config.EmptyCount,
 		liveScale:    float64(config.LiveBlockSize - emptyBlockSize),
 	}
-	weights := make([]float64, min(config.BlockCount, calibrationSampleSize))
+	weights := make([]float64, min(model.initialCount, calibrationSampleSize))
 	for index := range weights {
-		id := blockID{number: uint64(index) * config.BlockCount / uint64(len(weights))}
+		id := blockID{number: uint64(index) * model.initialCount / uint64(len(weights))}
 		weights[index] = model.computeWeight(id.number, id.deriveKey(config.Seed))
 	}
 	expectedTotal := int64(len(weights)) * (config.BlockSize - emptyBlockSize)
@@ -62,7 +65,7 @@ func (m sizeModel) computePayloadSize(number uint64, key stream) int {
 	scale := m.liveScale
 	if number < m.initialCount {
 		scale = m.initialScale
-	} else if number-m.initialCount < m.emptyCount {
+	} else if number >= m.firstEmpty && number-m.firstEmpty < m.emptyCount {
 		return 0
 	}
 	return clampPayloadSize(m.computeWeight(number, key) * scale)

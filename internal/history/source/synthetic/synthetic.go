@@ -12,7 +12,8 @@
 // link. The hash cache file holds the links of the initial blocks, with
 // big-endian integers:
 //
-//	"NUVOLINK" | version u64 | seed u64 | block count u64 | block size u64, plus 2^63 with transfers
+//	"NUVOLINK" | version u64 | seed u64 | block count u64 | block size u64, plus 2^63 with transfers,
+//	  plus 2^24 x the live block size and 2^48 x their count with recent blocks
 //	per block: hash [32] | transactions root [32] | receipts root [32]
 //	CRC-32 (IEEE) of all preceding bytes, u32
 //
