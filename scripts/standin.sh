@@ -7,13 +7,14 @@ readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT NODES_PER_HOST 
        standin.sh start PLAN_DIRECTORY WORK_DIRECTORY ADDRESS COORDINATOR_ADDRESS [FLEET_FLAG...]
        standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY [ARGUMENT...]
 
-steps: status | down | restart NAME | settle NAME | census NAME [--verify]
+steps: status | down | resume | restart NAME | settle NAME | census NAME [--verify]
        load NAME TOTAL_RATE SECONDS [FAULT_SECOND [TRACE_FLAG...]]
        flash NAME TOTAL_RATE CROWD_RATE BLOCK_NUMBER [TRACE_FLAG...]
        new-blocks NAME SECONDS
        recovery NAME TOTAL_RATE NODE_CORES --trigger=NAME,... [--down=SHARE]
 
-environment: LIVE_BLOCK_SIZE and LINK (reference, field or field,layout=1) for plan; DOWN_SHARE (0.3) for load'
+environment of plan: LIVE_BLOCK_SIZE, LINK (reference, field or field,layout=1), PRODUCTION (1 for its ledger and clients)
+environment of load: DOWN_SHARE (0.3) of the nodes are paused, and ERASED_PERCENT (0) of the hosts lose their data'
 # The warm-up creates the returning clients. It is one interval of the timeline.
 readonly warm_up_seconds=10
 # A load starts at least this long after the hosts have met, in which each writes its trace and opens the ledger.
@@ -28,12 +29,18 @@ readonly fast_percent=75
 readonly newest_block_count=8192
 # Bridges claim parts of the ID space. The last ones take about a sixth of the publishing time.
 readonly parts_per_bridge=6 max_bridge_failures=3
+# Production's last day has 7,200 large blocks. Nodes keep the newest slot_block_count in slots only if they saw them arrive.
+readonly day_block_count=7200 slot_block_count=256 block_seconds=12
+# At this interval, the slots take 50 kB/s of each node's uplink, and 15 MB/s of a host with 300 nodes.
+readonly slot_block_seconds=1
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
 readonly node_niceness=10
 
 format_time() { TZ=UTC printf '%(%Y-%m-%dT%H:%M:%SZ)T' "$1"; }
 
 is_field() { [[ $link == field* ]]; }
+
+is_production() { ((production == 1)); }
 
 is_fast() { ((host_index < fast_count)); }
 
@@ -42,12 +49,17 @@ has_stable_node() { is_field && ((host_index < 2 * entry_count)); }
 count_fast_hosts() { echo $((($1 * fast_percent + 99) / 100)); }
 
 load_plan() {
-  read -r host_count nodes_per_host block_count block_size start_time live_block_size link <"$plan_directory/parameters"
+  read -r host_count nodes_per_host block_count block_size start_time live_block_size link production <"$plan_directory/parameters"
   # Bridges run in data centers, without an uplink limit or an access network.
   bridge_link=rtt=80ms,jitter=10ms,loss=0.05%
   if is_field; then bridge_link=regions=true,jitter=10ms,loss=0.05%,mtu=1280${link#field}; fi
   ledger_flags=(--network "$network_file" --blocks "$block_count" --block-size "$block_size" --start-time "$start_time"
     --live-block-size "$live_block_size" --hash-cache "$plan_directory/hashes")
+  old_block_count=$block_count
+  if is_production; then
+    old_block_count=$((block_count - day_block_count + slot_block_count))
+    ledger_flags+=(--recent-blocks $((block_count - old_block_count)) --finality-depth 75)
+  fi
 }
 
 # host_index is the host's rank by speed, from 0.
@@ -55,6 +67,10 @@ load_host() {
   read -r address coordinator_address speed host_index fast_count <"$work_directory/host"
   client_flags=(--link "$link")
   if is_field; then client_flags+=(--network "$work_directory/aged-network.json" --source-ip "$address"); fi
+  if is_production; then client_flags+=(--client-type native); fi
+  if [[ -e $work_directory/fast-offset ]]; then
+    ledger_flags+=(--fast-offset "$(<"$work_directory/fast-offset")" --fast-blocks "$slot_block_count" --fast-interval "${slot_block_seconds}s")
+  fi
   volunteer_flags=("${fleet_flags[@]}")
   if has_stable_node; then volunteer_flags+=(--except node-0); fi
 }
@@ -64,7 +80,8 @@ run_plan() {
   local signer_flags=() index network_file=$plan_directory/network.json
   for ((index = 0; index < signer_count; index++)); do signer_flags+=(--signer-url "http://127.0.0.1:$((first_signer_port + index))"); done
   nuvola network init --dir "$plan_directory" "${signer_flags[@]}"
-  echo "$1 $2 $3 $4 $(format_time -1) ${LIVE_BLOCK_SIZE:-200kB} ${LINK:-reference}" >"$plan_directory/parameters"
+  if ((${PRODUCTION:-0} == 1)); then : "${LIVE_BLOCK_SIZE:=1.1MB}" "${LINK:=field}"; fi
+  echo "$1 $2 $3 $4 $(format_time -1) ${LIVE_BLOCK_SIZE:-200kB} ${LINK:-reference} ${PRODUCTION:-0}" >"$plan_directory/parameters"
   load_plan
   nuvola-lab host link "${ledger_flags[@]}"
 }
@@ -158,11 +175,12 @@ rank_hosts() {
 
 # The clients' file of the field profile has seeds, and bootnodes whose ports no node uses.
 create_nodes() {
-  local stable_flags=() identities quarter network
-  if has_stable_node; then stable_flags=("--first-node-argument=--link=$link,uplink=100Mbit"); fi
-  if has_stable_node && ((host_index < entry_count)); then stable_flags+=("--first-node-argument=--http-listen=$address:$entry_port"); fi
+  local node_flags=() identities quarter network
+  if has_stable_node; then node_flags=("--first-node-argument=--link=$link,uplink=100Mbit"); fi
+  if has_stable_node && ((host_index < entry_count)); then node_flags+=("--first-node-argument=--http-listen=$address:$entry_port"); fi
+  if is_production; then node_flags+=(--cap 1GB-10GB); fi
   identities=$(nuvola-lab fleet init "${fleet_flags[@]}" --network "$network_file" --listen-ip "$address" --nodes "$nodes_per_host" \
-    --seed "$((host_index + 1))" --link "$link" "${stable_flags[@]}" "$@")
+    --seed "$((host_index + 1))" --link "$link" "${node_flags[@]}" "$@")
   wait_for_hosts identities "$identities"
   quarter=$((($(wc -l <<<"$barrier_text") + 3) / 4))
   nuvola network add-bootnodes --network "$network_file" --bootnodes $((quarter < 2048 ? quarter : 2048)) <<<"$barrier_text"
@@ -184,11 +202,15 @@ start_nodes() {
 start_services() {
   local index
   for ((index = host_index; index < signer_count; index += $(wc -l <"$work_directory/speeds"))); do
-    cp -Rp "$plan_directory/signer-$index" "$work_directory/fleet/data/"
+    [[ -e $work_directory/fleet/data/signer-$index ]] || cp -Rp "$plan_directory/signer-$index" "$work_directory/fleet/data/"
     chmod -R go= "$work_directory/fleet/data/signer-$index"
     start_service signer "signer-$index" --listen "$address:$((first_signer_port + index))"
+    service_pids+=($!)
   done
-  if ((host_index == 0)); then start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"; fi
+  if ((host_index == 0)); then
+    start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"
+    service_pids+=($!)
+  fi
 }
 
 # Prints each range of blocks to publish, and its number of parts.
@@ -231,6 +253,22 @@ check_ledger_saved() {
   done < <(list_ranges)
 }
 
+# Restarts the signers and the bridge with a schedule in which the blocks of the slots appear quickly.
+fill_slots() {
+  local start_second fast_offset
+  start_second=$(date --date "$start_time" +%s)
+  wait_for_hosts slots-schedule
+  fast_offset=$(((barrier_time - start_second) / block_seconds + 2))
+  echo "$fast_offset" >"$work_directory/fast-offset"
+  load_host
+  if ((${#service_pids[@]} > 0)); then
+    kill "${service_pids[@]}"
+    wait "${service_pids[@]}" || true
+  fi
+  start_services
+  run_phase slots sleep_until $((start_second + fast_offset * block_seconds + slot_block_count * slot_block_seconds))
+}
+
 run_start() {
   address=$1 coordinator_address=$2
   if [[ $address == "$coordinator_address" ]]; then start_coordinator; fi
@@ -241,6 +279,7 @@ run_start() {
   start_services
   run_phase publish publish_ledger
   check_ledger_saved
+  if is_production; then fill_slots; fi
 }
 
 run_run() {
@@ -256,6 +295,8 @@ run_restart() {
   run_phase "$1" start_nodes
   start_services
 }
+
+run_resume() { nuvola-lab host resume "${fleet_flags[@]}"; }
 
 run_settle() { run_phase "$1" nuvola-lab host settle "${fleet_flags[@]}" >&2; }
 
@@ -289,7 +330,7 @@ schedule_load() {
 # Takes the total rate and flags. Each host draws its own trace: a sum of Poisson processes is a Poisson process.
 write_trace() {
   nuvola-lab trace --seed "$((load_start * host_count + host_index))" --first-client $((host_index << 24)) \
-    --blocks "$block_count" --rate "$(divide_rate "$1")" "${@:2}" >"$trace"
+    --blocks "$old_block_count" --rate "$(divide_rate "$1")" "${@:2}" >"$trace"
 }
 
 divide_rate() { echo "$(($1 * 1000 / fast_count))e-3"; }
@@ -301,7 +342,11 @@ replay_trace() {
 
 sleep_until() { sleep $(($1 > EPOCHSECONDS ? $1 - EPOCHSECONDS : 0)); }
 
-silence_nodes() {
+# The erased hosts are spread evenly over the ranks.
+inject_fault() {
+  if ((host_index * ${ERASED_PERCENT:-0} % 100 < ${ERASED_PERCENT:-0})); then
+    nuvola-lab host erase "${volunteer_flags[@]}" --at "$(format_time "$1")"
+  fi
   nuvola-lab host silence "${volunteer_flags[@]}" --share "${DOWN_SHARE:-0.3}" --at "$(format_time "$1")"
   if has_stable_node && ((host_index % entry_count < silenced_stable_count)); then
     nuvola-lab host silence "${fleet_flags[@]}" --only node-0 --share 1
@@ -315,7 +360,7 @@ apply_load() {
   if ((${3:-0} > 0)); then
     fault_offset=$((warm_up_seconds + $3))
     # The census precedes repair, so it finds the fewest live copies.
-    silence_nodes $((load_start + fault_offset)) && take_census &
+    inject_fault $((load_start + fault_offset)) && take_census &
     fault_pid=$!
   fi
   if has_clients; then
@@ -355,7 +400,7 @@ run_recovery() { run_phase "$1" apply_triggers "${@:2}"; }
 # The times are those of "scenario flash": 30% of the nodes go silent at 5 s, and the crowd lasts from 7 to 10 s.
 apply_crowd() {
   schedule_load
-  start_background silence_nodes $((load_start + 5))
+  start_background inject_fault $((load_start + 5))
   if has_clients; then
     write_trace "$1" --warm-up 5s --duration 8s --recent-share 0 --whole-block \
       --flash-rate "$(divide_rate "$2")" --flash-duration 3s --hot-block "$3" --hot-from 2s "${@:4}"
@@ -378,13 +423,13 @@ run_down() {
   if [[ $address == "$coordinator_address" ]]; then kill "$(<"$work_directory/coordinator.pid")"; fi
 }
 
-step=${1:-} background_pids=()
+step=${1:-} background_pids=() service_pids=()
 case $step:$# in
 plan:6)
   plan_directory=$2
   run_plan "${@:3}"
   ;;
-run:[89] | run:?? | start:[5-9] | start:?? | status:3 | down:3 | restart:4 | settle:4 | census:[45] | load:[6-9] | load:?? | flash:[7-9] | flash:?? | new-blocks:5 | recovery:[78])
+run:[89] | run:?? | start:[5-9] | start:?? | status:3 | down:3 | resume:3 | restart:4 | settle:4 | census:[45] | load:[6-9] | load:?? | flash:[7-9] | flash:?? | new-blocks:5 | recovery:[78])
   mkdir -p "$3"
   plan_directory=$(realpath "$2")
   work_directory=$(realpath "$3")

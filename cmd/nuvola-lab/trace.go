@@ -11,6 +11,7 @@ import (
 func newTraceCommand() *cobra.Command {
 	mix := workload.NewReferenceMix()
 	var plan recovery.Plan
+	var rateFactors []float64
 	command := &cobra.Command{
 		Use:     "trace",
 		Short:   "Write a request trace, by default of the reference mix",
@@ -19,6 +20,8 @@ func newTraceCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if len(plan.Triggers) > 0 {
 				plan.ConfigureMix(&mix)
+			} else if err := mix.SetRateSteps(rateFactors); err != nil {
+				return cli.NewUsageError("%w", err)
 			}
 			if err := mix.Validate(); err != nil {
 				return cli.NewUsageError("%w", err)
@@ -28,5 +31,7 @@ func newTraceCommand() *cobra.Command {
 	}
 	mix.AddFlags(command.Flags())
 	plan.AddFlags(command.Flags())
+	command.Flags().Float64SliceVar(&rateFactors, "rate-steps", nil, "`FACTORS` of --rate for equal parts of --duration, such as 1,2,3,1")
+	command.MarkFlagsMutuallyExclusive("rate-steps", "trigger")
 	return command
 }

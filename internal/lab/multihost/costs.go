@@ -30,6 +30,8 @@ type Cost struct {
 	// FetchesPerS includes polls and young blocks. It is 0 in a step without a load.
 	FetchesPerS      float64 `json:"fetches_per_s"`
 	RequestsPerFetch float64 `json:"client_requests_per_fetch"`
+	// UploadRatio is the bytes of the nodes' datagrams per verified byte.
+	UploadRatio float64 `json:"upload_per_verified_byte"`
 	// Rates holds the increase of each counter per live node and second.
 	Rates     map[string]float64 `json:"rates"`
 	NodeCount float64            `json:"node_count"`
@@ -62,6 +64,9 @@ func (m *merger) computeCost(window Window) Cost {
 	cost.NodeCount = sum.NodeSeconds / seconds
 	cost.FetchesPerS = float64(traffic.FetchCount) / seconds
 	cost.RequestsPerFetch = float64(traffic.RequestCount) / float64(max(traffic.FetchCount, 1))
+	if traffic.VerifiedBytes > 0 {
+		cost.UploadRatio = sum.Metrics[metricSentBytes] / float64(traffic.VerifiedBytes)
+	}
 	return cost
 }
 
@@ -81,6 +86,7 @@ func writeCosts(table io.Writer, costs []Cost) {
 	if costs[0].FetchesPerS > 0 {
 		writeRow("fetches/s", "%.0f", func(c Cost) any { return c.FetchesPerS })
 		writeRow("client requests per fetch", "%.1f", func(c Cost) any { return c.RequestsPerFetch })
+		writeRow("bytes uploaded per verified byte", "%.2f", func(c Cost) any { return c.UploadRatio })
 		for _, use := range []string{useNode, useReplay} {
 			writeRow(use+" CPU ms per fetch", "%.1f", func(c Cost) any { return history.Value(1000 * c.Cores[use] / c.FetchesPerS) })
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -69,6 +70,34 @@ func SilenceNodes(ctx context.Context, selection Selection, share float64, at ti
 	nodes = nodes[:int(math.Round(share*float64(len(nodes))))]
 	for _, node := range nodes {
 		err = errors.Join(err, node.Handle.Suspend())
+	}
+	return len(nodes), err
+}
+
+// ResumeNodes continues the paused nodes of the fleet in directory.
+func ResumeNodes(directory string) error {
+	pids, err := devnet.FindRunning(directory)
+	for _, pid := range pids {
+		err = errors.Join(err, (&process.Process{Pid: int32(pid)}).Resume())
+	}
+	return err
+}
+
+// EraseNodes kills the nodes of selection at the given time, deletes their data directories, and starts as many
+// empty nodes. It returns their number.
+func EraseNodes(ctx context.Context, selection Selection, at time.Time) (int, error) {
+	if !timing.Sleep(ctx, time.Until(at)) {
+		return 0, ctx.Err()
+	}
+	nodes, err := selection.shuffleNodes()
+	for _, node := range nodes {
+		err = errors.Join(err, node.Handle.Kill())
+	}
+	for _, node := range nodes {
+		err = errors.Join(err, os.RemoveAll(node.DataDirectory))
+	}
+	if err == nil {
+		_, err = devnet.AddNodes(ctx, selection.Directory, len(nodes))
 	}
 	return len(nodes), err
 }

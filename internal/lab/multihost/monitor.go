@@ -34,10 +34,13 @@ const (
 	metricPeers         = "nuvola_peers"
 	metricReady         = "nuvola_ready"
 	metricCutOff        = "nuvola_cut_off"
+	metricSlotBlocks    = "nuvola_slot_blocks"
 	metricBelowSaved    = "nuvola_records_below_saved"
 )
 
-var sampledGauges = []string{scrape.ResidentBytes, metricUsedBytes, metricPeers, metricReady, metricCutOff, metricBelowSaved}
+var sampledGauges = []string{
+	scrape.ResidentBytes, metricUsedBytes, metricPeers, metricReady, metricCutOff, metricBelowSaved, metricSlotBlocks,
+}
 
 // isSampledCounter accepts CPU time, the byte counters, and each series of received and dropped requests.
 func isSampledCounter(key string) bool {

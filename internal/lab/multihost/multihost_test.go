@@ -60,9 +60,9 @@ func TestMergedQuantilesBoundExactOnes(t *testing.T) {
 			t.Fatal(err)
 		}
 		// Failures are one bucket, which can hold more than 1%.
-		slowest, expectedSlowest := report.Waits["all, slowest 1%"], history.ComputeWaits(history.SelectSlowest(allEntries))
+		slowest, expectedSlowest := report.Waits["all: overall, slowest 1%"], history.ComputeWaits(history.SelectSlowest(allEntries))
 		if failureShare < 0.01 && math.Abs(slowest.LatencyMs/expectedSlowest.LatencyMs-1) > 0.02 ||
-			math.Abs(slowest.FailedPercent-expectedSlowest.FailedPercent) > 5 || report.Waits["all"].RequestCount != len(allEntries) {
+			math.Abs(slowest.FailedPercent-expectedSlowest.FailedPercent) > 5 || report.Waits["all: overall"].RequestCount != len(allEntries) {
 			t.Errorf("failure share %g: the slowest are %+v, expected %+v", failureShare, slowest, expectedSlowest)
 		}
 		isBounded := func(merged, exact history.Value) bool { return merged >= exact && merged <= exact*bucketRatio }

@@ -22,23 +22,25 @@ type Latencies struct {
 	// Intervals holds history.ClassOverall by the Unix time of each interval, and Traffic holds all classes.
 	Intervals Histograms[int64] `json:"intervals"`
 	Traffic   map[int64]Traffic `json:"traffic"`
-	// Waits holds history.ClassOverall by phase, without the clients that have no trace events.
+	// Waits holds some of the Rows, without the clients that have no trace events.
 	Waits map[string]WaitHistogram `json:"waits"`
-	// Windows holds the span of each phase's requests in Waits.
+	// Windows holds the span of each phase's requests.
 	Windows map[string]Window `json:"windows"`
 	// Errors counts the failures by their message, without its numbers.
 	Errors map[string]int `json:"errors"`
 }
 
-// Traffic counts fetches, and the request datagrams that their clients sent.
+// Traffic counts fetches, the request datagrams that their clients sent, and the bytes that they verified.
 type Traffic struct {
-	FetchCount   uint64 `json:"fetch_count"`
-	RequestCount uint64 `json:"request_count"`
+	FetchCount    uint64 `json:"fetch_count"`
+	RequestCount  uint64 `json:"request_count"`
+	VerifiedBytes uint64 `json:"verified_bytes"`
 }
 
 func (t *Traffic) addTraffic(other Traffic) {
 	t.FetchCount += other.FetchCount
 	t.RequestCount += other.RequestCount
+	t.VerifiedBytes += other.VerifiedBytes
 }
 
 func formatRowName(phase, class string) string { return phase + ": " + class }
@@ -55,16 +57,21 @@ func (l Latencies) addTraffic(interval int64, traffic Traffic) {
 	l.Traffic[interval] = traffic
 }
 
-// extendWindow makes the window of the same name cover window, and returns the waits of that phase.
-func (l Latencies) extendWindow(window Window) WaitHistogram {
+// extendWindow makes the window of the same name cover window.
+func (l Latencies) extendWindow(window Window) {
 	if previous, exists := l.Windows[window.Name]; exists {
 		window.Start = min(window.Start, previous.Start)
 		window.End = max(window.End, previous.End)
-	} else {
-		l.Waits[window.Name] = WaitHistogram{}
 	}
 	l.Windows[window.Name] = window
-	return l.Waits[window.Name]
+}
+
+// getWaits creates the WaitHistogram of a row if there is none.
+func (l Latencies) getWaits(rowName string) WaitHistogram {
+	if l.Waits[rowName] == nil {
+		l.Waits[rowName] = WaitHistogram{}
+	}
+	return l.Waits[rowName]
 }
 
 func (l Latencies) addLatencies(other Latencies) {
@@ -74,8 +81,11 @@ func (l Latencies) addLatencies(other Latencies) {
 	for interval, traffic := range other.Traffic {
 		l.addTraffic(interval, traffic)
 	}
-	for name, window := range other.Windows {
-		l.extendWindow(window).addHistogram(other.Waits[name])
+	for _, window := range other.Windows {
+		l.extendWindow(window)
+	}
+	for name, waits := range other.Waits {
+		l.getWaits(name).addHistogram(waits)
 	}
 	addValues(l.Errors, other.Errors)
 }
@@ -87,15 +97,16 @@ func (l Latencies) addToRow(entry history.Entry, sendTime time.Time, phase, clas
 	if entry.FloorMs > 0 {
 		l.Floors.GetHistogram(name).AddLatency(entry.FloorMs, false)
 	}
+	if hasWaits(class) && !entry.IsBrowser() {
+		l.getWaits(name).addEntry(entry)
+	}
 	if class != history.ClassOverall {
 		return
 	}
 	if phase == history.PhaseAll {
 		l.Intervals.GetHistogram(sendTime.Truncate(Interval).Unix()).AddLatency(entry.LatencyMs, entry.IsFailure())
 	}
-	if !entry.IsBrowser() {
-		l.extendWindow(Window{phase, sendTime.Unix(), sendTime.Unix() + 1}).addEntry(entry)
-	}
+	l.extendWindow(Window{phase, sendTime.Unix(), sendTime.Unix() + 1})
 }
 
 // ReduceHistory reads the history of a replay that started at startAt, with a
@@ -103,17 +114,20 @@ func (l Latencies) addToRow(entry history.Entry, sendTime time.Time, phase, clas
 func ReduceHistory(path string, startAt time.Time, faultAt time.Duration) (Latencies, error) {
 	latencies := newLatencies()
 	phases := history.ListPhases(faultAt)
-	classes := history.ListClasses()
+	classes := listClasses()
 	return latencies, jsonlines.ReadFile(path, func(entry history.Entry) error {
 		sendTime := startAt.Add(entry.GetOffset())
 		latencies.Rows.GetHistogram(lagRowName).AddLatency(entry.LagMs, false)
-		latencies.addTraffic(sendTime.Truncate(Interval).Unix(), Traffic{1, entry.SentRequestCount})
+		latencies.addTraffic(sendTime.Truncate(Interval).Unix(), Traffic{1, entry.SentRequestCount, entry.VerifiedBytes})
 		if entry.IsFailure() {
 			latencies.Errors[string(entry.Outcome)+": "+numberPattern.ReplaceAllString(entry.Error, "N")]++
 		}
 		for _, class := range classes {
+			if !class.Contains(entry) {
+				continue
+			}
 			for _, phase := range phases {
-				if class.Contains(entry) && phase.Contains(entry) {
+				if phase.Contains(entry) {
 					latencies.addToRow(entry, sendTime, phase.Name, class.Name)
 				}
 			}

@@ -38,6 +38,7 @@ type Period struct {
 	CutOffCount float64 `json:"cut_off_count"`
 	// BelowSavedCount sums the nodes' own counts, so it has a record once for each of its holders.
 	BelowSavedCount float64 `json:"below_saved_count"`
+	SlotBlockCount  float64 `json:"slot_block_count"`
 	PeerCount       float64 `json:"peer_count"`
 	CPUPercent      float64 `json:"cpu_percent"`
 	ResidentMB      float64 `json:"resident_mb"`
@@ -58,7 +59,7 @@ type Report struct {
 	Hosts []Host `json:"hosts"`
 	// Costs has one entry for each phase of a load, or else one for the time until 90% of the hosts had finished.
 	Costs []Cost `json:"costs"`
-	// Waits has the typical and the slowest requests of each phase.
+	// Waits has the typical and the slowest requests of some Rows.
 	Waits  map[string]history.Waits `json:"waits"`
 	Errors map[string]int           `json:"errors"`
 	// LiveCopies and StoredCopies count pieces by their number of copies: on live
@@ -78,7 +79,8 @@ func buildPeriod(row Row, sample *Sample) Period {
 	metrics := sample.Metrics
 	return Period{
 		Row: row, NodeCount: sample.NodeCount, ReadyCount: metrics[metricReady], PeerCount: metrics[metricPeers] / nodeCount,
-		CutOffCount: metrics[metricCutOff], BelowSavedCount: metrics[metricBelowSaved],
+		SlotBlockCount: metrics[metricSlotBlocks] / nodeCount,
+		CutOffCount:    metrics[metricCutOff], BelowSavedCount: metrics[metricBelowSaved],
 		CPUPercent: 100 * metrics[scrape.CPUSeconds] / nodeSeconds,
 		ResidentMB: metrics[scrape.ResidentBytes] / 1e6 / nodeCount, UsedMB: metrics[metricUsedBytes] / 1e6 / nodeCount,
 		SentKbit: metrics[metricSentBytes] * 8 / 1000 / nodeSeconds, ReceivedKbit: metrics[metricReceivedBytes] * 8 / 1000 / nodeSeconds,
@@ -88,7 +90,7 @@ func buildPeriod(row Row, sample *Sample) Period {
 
 func listRowNames() (names []string) {
 	for _, phase := range history.ListPhases(Interval) { // Any fault time gives all phases.
-		for _, class := range history.ListClasses() {
+		for _, class := range listClasses() {
 			names = append(names, formatRowName(phase.Name, class.Name))
 		}
 	}
@@ -126,8 +128,10 @@ func (m *merger) addBreakdown(report *Report) {
 	for _, phase := range history.ListPhases(Interval) {
 		if window, exists := m.latencies.Windows[phase.Name]; exists {
 			report.Costs = append(report.Costs, m.computeCost(window))
-			report.Waits[phase.Name], report.Waits[phase.Name+", slowest 1%"] = m.latencies.Waits[phase.Name].computeWaits()
 		}
+	}
+	for name, waits := range m.latencies.Waits {
+		report.Waits[name], report.Waits[name+", slowest 1%"] = waits.computeWaits()
 	}
 	if len(report.Costs) == 0 && len(m.hosts) > 0 {
 		report.Costs = []Cost{m.computeCost(Window{"until 90% had finished", m.hosts[0].Start, computeFinishTime(m.hosts, 90)})}
@@ -166,11 +170,11 @@ func (r Report) FormatReport() string {
 	}
 	for index, p := range r.Timeline {
 		if index == 0 {
-			text.WriteString("UTC      requests p50 ms p99 ms failures  nodes  ready cut off below 8 peers CPU % RSS MB disk MB up kbit/s host CPU % max cap %\n")
+			text.WriteString("UTC      requests p50 ms p99 ms failures  nodes  ready cut off below 8 peers in slot CPU % RSS MB disk MB up kbit/s host CPU % max cap %\n")
 		}
-		fmt.Fprintf(&text, "%s %8d %6.0f %6.0f %8d %6.0f %6.0f %7.0f %7.0f %5.0f %5.2f %6.1f %7.1f %9.0f %10.0f %9.2f\n",
+		fmt.Fprintf(&text, "%s %8d %6.0f %6.0f %8d %6.0f %6.0f %7.0f %7.0f %5.0f %7.1f %5.2f %6.1f %7.1f %9.0f %10.0f %9.2f\n",
 			p.Name, p.RequestCount, p.P50Ms, p.P99Ms, p.FailureCount, p.NodeCount, p.ReadyCount, p.CutOffCount, p.BelowSavedCount, p.PeerCount,
-			p.CPUPercent, p.ResidentMB, p.UsedMB, p.SentKbit, p.HostCPUPercent, 100*p.MaxCapRatio)
+			p.SlotBlockCount, p.CPUPercent, p.ResidentMB, p.UsedMB, p.SentKbit, p.HostCPUPercent, 100*p.MaxCapRatio)
 	}
 	r.writeBreakdown(&text)
 	if len(r.LiveCopies) > 0 {

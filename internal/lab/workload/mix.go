@@ -105,6 +105,20 @@ type Change struct {
 	Edit func(*Mix)
 }
 
+// SetRateSteps divides Duration into one equal part for each of factors, which multiplies the rate there.
+func (m *Mix) SetRateSteps(factors []float64) error {
+	getStart := func(index int) time.Duration {
+		return m.WarmUp + m.Duration/time.Duration(len(factors))*time.Duration(index)
+	}
+	for index, factor := range factors {
+		if !isInRange(factor, 1, maxRate/m.Rate) {
+			return fmt.Errorf("--rate-steps has %g, which is not between 1 and %g", factor, maxRate/m.Rate)
+		}
+		m.Changes = append(m.Changes, Change{From: getStart(index), To: getStart(index + 1), RateFactor: factor})
+	}
+	return nil
+}
+
 // NewReferenceMix returns the mix on which the project's latency figures are
 // measured.
 func NewReferenceMix() Mix {

@@ -43,3 +43,18 @@ func TestPollsComeFromSelectedClientsAndChangeNoFetch(t *testing.T) {
 		t.Error("the fetches differ from those of the trace without polls")
 	}
 }
+
+func TestRateStepsDivideTheDuration(t *testing.T) {
+	mix := NewReferenceMix()
+	mix.WarmUp = 20 * time.Second
+	if err := mix.SetRateSteps([]float64{1, 4, 2}); err != nil {
+		t.Fatal(err)
+	}
+	requests := generateTrace(t, mix, Shard{})
+	for index, factor := range []float64{1, 1, 4, 2} {
+		assertShare(t, requests, factor/8, func(r Request) bool { return int(r.GetOffset()/mix.WarmUp) == index })
+	}
+	if mix.SetRateSteps([]float64{0.5}) == nil {
+		t.Error("a factor of 0.5 is accepted")
+	}
+}
