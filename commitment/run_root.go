@@ -31,6 +31,8 @@ type RunRoot struct {
 	StrideHash Hash
 	// TrieRoot is the root of the run's entries.
 	TrieRoot Hash
+	// EntryCount is the number of entries of a stored run, which determines its pages. Level 0 does not encode it.
+	EntryCount uint64
 	// Signatures cover the signing ID and all other fields.
 	Signatures []Signature
 }
@@ -40,7 +42,11 @@ func (r *RunRoot) GetLastNumber() uint64 { return r.FirstNumber + 1<<r.Level - 1
 
 func (r *RunRoot) appendBody(data []byte) []byte {
 	data = binary.BigEndian.AppendUint64(append(data, runRootVersion, r.Level), r.FirstNumber)
-	return AppendHashes(data, []Hash{r.ParentHash, r.LastHash, r.StrideHash, r.TrieRoot})
+	data = AppendHashes(data, []Hash{r.ParentHash, r.LastHash, r.StrideHash, r.TrieRoot})
+	if r.Level > 0 {
+		data = binary.BigEndian.AppendUint64(data, r.EntryCount)
+	}
+	return data
 }
 
 func (r *RunRoot) buildSignedMessage(signingID Hash) []byte {
@@ -65,6 +71,7 @@ func DecodeRunRoot(data []byte) (*RunRoot, error) {
 		input.ReadUint64(&root.FirstNumber) && root.FirstNumber < MaxSize && root.FirstNumber%(1<<root.Level) == 0 &&
 		input.CopyBytes(root.ParentHash[:]) && input.CopyBytes(root.LastHash[:]) &&
 		input.CopyBytes(root.StrideHash[:]) && input.CopyBytes(root.TrieRoot[:]) &&
+		(root.Level == 0 || input.ReadUint64(&root.EntryCount)) &&
 		readSignatures(&input, &root.Signatures) && len(root.Signatures) <= MaxSignatureCount && input.Empty()
 	if !isValid {
 		return nil, fmt.Errorf("%w: %d bytes are not a run root of version %d", ErrMalformed, len(data), runRootVersion)

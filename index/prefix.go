@@ -1,11 +1,15 @@
 package index
 
-import "fmt"
+import (
+	"bytes"
+	"fmt"
+)
 
 const (
 	// BlockPrefixLength bits select the bucket of a single-block run. A node that is asked for one learns only which
 	// 256th of all hashes and addresses the wallet is interested in.
 	BlockPrefixLength = 8
+	maxPrefixLength   = 8 * EntrySize
 )
 
 // Prefix is the leading bits of an entry, and names the subtree of all entries that start with them. It may extend
@@ -44,4 +48,22 @@ func (p Prefix) compareEntry(entry Entry) int {
 		clear(entry[byteCount+1:])
 	}
 	return compareEntries(entry, p.bits)
+}
+
+// Encode returns the prefix's length in bits (1 byte), and the bytes that hold those bits.
+func (p Prefix) Encode() []byte { return append([]byte{byte(p.length)}, p.bits[:(p.length+7)/8]...) }
+
+// DecodePrefix is the inverse of Encode. It rejects set bits beyond the length.
+func DecodePrefix(encoded []byte) (Prefix, error) {
+	if len(encoded) > 0 && encoded[0] <= maxPrefixLength {
+		if prefix := NewPrefix(encoded[1:], int(encoded[0])); bytes.Equal(prefix.Encode(), encoded) {
+			return prefix, nil
+		}
+	}
+	return Prefix{}, fmt.Errorf("%.32x is not a prefix of at most %d bits", encoded, maxPrefixLength)
+}
+
+// startsWith reports whether the subtree of p is within that of ancestor, or equals it.
+func (p Prefix) startsWith(ancestor Prefix) bool {
+	return ancestor.length <= p.length && ancestor.compareEntry(p.bits) == 0
 }

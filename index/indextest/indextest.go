@@ -42,11 +42,7 @@ func SignRoot(signers *commitmenttest.Signers, hashes []ledger.Hash, run *index.
 	if number >= commitment.RunStride {
 		root.StrideHash = hashes[number-commitment.RunStride]
 	}
-	policy := signers.Network.Policy()
-	for signerIndex, key := range signers.Keys[:policy.GetCurrentSet().Threshold] {
-		root.Signatures = append(root.Signatures, root.Sign(policy.ComputeSigningID(), uint8(signerIndex), key))
-	}
-	return root
+	return ReplaceSignatures(signers, *root)
 }
 
 // Scan is the positions of each transaction hash and each address of some blocks, in the order of the ledger.

@@ -87,6 +87,12 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeWatchSlot:        func() Request { return new(WatchSlot) },
 	typeExchangeRoots:    func() Request { return new(ExchangeRoots) },
 	typeCompareRanges:    func() Request { return new(CompareRanges) },
+
+	typeGetBucket:     func() Request { return new(GetBucket) },
+	typeListRuns:      func() Request { return new(ListRuns) },
+	typeOfferRun:      func() Request { return new(OfferRun) },
+	typePageInventory: func() Request { return new(PageInventory) },
+	typeOfferPages:    func() Request { return new(OfferPages) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.
