@@ -120,6 +120,8 @@ type Ping struct {
 	Suspect uint64 `rlp:"optional"`
 	// WantsReport asks for Pong.Report. It is ignored if the Ping has a Sender.
 	WantsReport bool `rlp:"optional"`
+	// Failures is sent only to live peers.
+	Failures FailureReport `rlp:"optional"`
 }
 
 // Pong answers Ping. The transport authenticates it with the node key, so it
@@ -134,6 +136,8 @@ type Pong struct {
 	// SessionKey is the ephemeral key of the node's own session with the Ping's Sender, or zero.
 	// It lets that peer authenticate the node's requests.
 	SessionKey [32]byte `rlp:"optional"`
+	// Failures is sent only if the Ping has a Sender.
+	Failures FailureReport `rlp:"optional"`
 	// Report answers Ping.WantsReport. Nodes of e161c7d omit it.
 	Report *NodeReport `rlp:"optional"`
 }

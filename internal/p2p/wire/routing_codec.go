@@ -5,7 +5,9 @@ package wire
 // maxStatusSize bounds a Status with its headers.
 const maxStatusSize = 137
 
-func (m *Ping) estimateSize() int { return MaxContactSize + maxStatusSize + 2*maxScalarSize }
+func (m *Ping) estimateSize() int {
+	return MaxContactSize + maxStatusSize + 3*maxScalarSize + len(m.Failures)
+}
 
 func (m *Ping) appendFields(buffer []byte) []byte {
 	if m.Sender == nil {
@@ -14,6 +16,9 @@ func (m *Ping) appendFields(buffer []byte) []byte {
 		buffer = appendContact(buffer, *m.Sender)
 	}
 	buffer = appendStatus(buffer, &m.Status)
+	if m.Failures != nil {
+		return appendStrings(appendBool(appendIntegers(buffer, m.Suspect), m.WantsReport), m.Failures)
+	}
 	if m.WantsReport {
 		return appendBool(appendIntegers(buffer, m.Suspect), true)
 	}
@@ -30,11 +35,20 @@ func (m *Ping) decodeFields(fields []byte) error {
 	m.Status = r.readStatus()
 	readOptionalInteger(&r, &m.Suspect)
 	m.WantsReport = r.hasMore() && r.readUint64(1) == 1
+	m.Failures = r.readFailures()
 	return r.err
+}
+
+func (r *fieldReader) readFailures() FailureReport {
+	if !r.hasMore() {
+		return nil
+	}
+	return r.readString()
 }
 
 func (m *Pong) estimateSize() int {
 	size := maxStatusSize + maxFixedSize + (len(m.CertificateHashes)+1)*(1+len([32]byte{}))
+	size += maxScalarSize + len(m.Failures)
 	if m.Report != nil {
 		size += 4*maxScalarSize + len(m.Report.Release)
 	}
@@ -47,10 +61,13 @@ func (m *Pong) appendFields(buffer []byte) []byte {
 	for _, hash := range m.CertificateHashes {
 		buffer = appendStrings(buffer, hash[:])
 	}
-	if buffer = closeList(buffer, start); m.SessionKey == [32]byte{} && m.Report == nil {
+	if buffer = closeList(buffer, start); m.SessionKey == [32]byte{} && m.Failures == nil && m.Report == nil {
 		return buffer
 	}
-	if buffer = appendStrings(buffer, m.SessionKey[:]); m.Report == nil {
+	if buffer = appendStrings(buffer, m.SessionKey[:]); m.Failures == nil && m.Report == nil {
+		return buffer
+	}
+	if buffer = appendStrings(buffer, m.Failures); m.Report == nil {
 		return buffer
 	}
 	start = len(buffer)
@@ -66,6 +83,7 @@ func (m *Pong) decodeFields(fields []byte) error {
 	if m.SessionKey = [32]byte{}; r.hasMore() {
 		m.SessionKey = r.convertArray(r.readString())
 	}
+	m.Failures = r.readFailures()
 	if m.Report = nil; r.hasMore() {
 		list := r.readList()
 		m.Report = new(NodeReport)
