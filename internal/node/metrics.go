@@ -41,6 +41,7 @@ func (n *node) newRegistry() *prometheus.Registry {
 	addCounter("nuvola_corrupt_records_total", "Corrupt files found and deleted.", func() uint64 { return n.archive.GetUsage().CorruptCount })
 	addCounter("nuvola_unreadable_records_total", "Records dropped from the index after an I/O error.", func() uint64 { return n.archive.GetUsage().UnreadableCount })
 	addCounter("nuvola_gateway_requests_total", "Requests from browsers.", n.gateway.RequestCount.Load)
+	addCounter("nuvola_gateway_fetched_bytes_total", "Payload bytes fetched for browsers.", n.gateway.GetFetchedBytes)
 	addCounter("nuvola_gateway_limited_total", "Requests from browsers that a limit refused.", n.gateway.LimitedCount.Load)
 
 	for direction, count := range map[string]*atomic.Uint64{"shrink": &n.controller.ShrinkCount, "grow": &n.controller.GrowCount} {

@@ -85,10 +85,17 @@ func (p *EmulatedPage) fetchKey(ctx context.Context, key content.Key) (*content.
 	witnesses := newWitnessSet(p, key)
 	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
 	query := gatewayclient.NewPieceQuery(key, p.anchor)
+	steps := getStepRecorder(ctx)
+	steps.setPiecePath(query.Path)
 	query.OnStep, query.ProgressTimeout = p.sessions.openMissing, client.DefaultTimeout
 	query.Accept = func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 		err = p.acceptResponse(key, url, response, seen)
 		witnesses.addWitnesses(seen.witnesses, witnesses.startTime)
+		for _, peer := range p.pool.RankPeers() {
+			if peer.URL == url && seen.piece != nil {
+				steps.recordPiece(peer, p.pool.GetStatus(peer).RoundTrip)
+			}
+		}
 		return seen.piece != nil || seen.denial != nil || len(seen.unplaced) >= witnessCount, err
 	}
 	leaseSize := p.quorum.signers.GetPolicy().Lease.Size()

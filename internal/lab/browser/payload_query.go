@@ -63,5 +63,5 @@ type entryConnection struct{ gatewayclient.Connection }
 func (c entryConnection) SendRequest(
 	ctx context.Context, request gatewayclient.Request,
 ) (gatewayclient.Response, error) {
-	return c.Connection.SendRequest(ctx, getPayloadQuery(ctx).observeProgress(request))
+	return sendObserved(ctx, c, request, c.Connection.SendRequest)
 }

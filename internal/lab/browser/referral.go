@@ -27,8 +27,13 @@ type gatewaySession struct {
 func (s gatewaySession) SendRequest(
 	ctx context.Context, request gatewayclient.Request,
 ) (gatewayclient.Response, error) {
+	return sendObserved(ctx, s, request, s.sendAndFollowReferral)
+}
+
+func (s gatewaySession) sendAndFollowReferral(
+	ctx context.Context, request gatewayclient.Request,
+) (gatewayclient.Response, error) {
 	query := getPayloadQuery(ctx)
-	request = query.observeProgress(request)
 	maxHolderCount := maxDelayingHandshakeCount - s.set.dialer.countDelayingHandshakes()
 	isWholePiece := request.SizeLimit > gatewayclient.MaxControlSize && !strings.Contains(request.Path, "/from/")
 	isNear := s.conn.ConnectionStats().MinRTT <= maxReferringRoundTrip

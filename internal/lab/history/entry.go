@@ -69,13 +69,14 @@ type Entry struct {
 	MissedBytes uint64 `json:"missed_bytes,omitempty"`
 	// EncodedBytes is the size of the piece's header and compressed payload. It is set with FloorMs.
 	EncodedBytes uint64 `json:"encoded_bytes,omitempty"`
-	// Steps is empty for a page, which has no trace events.
+	// Steps is empty for a real browser.
 	Steps Steps `json:"steps,omitzero"`
 }
 
 // Steps condenses the trace events of one fetch. Times count from AtMs, and are 0 if the step did not occur.
 type Steps struct {
-	// HolderMs is the time of the first answer from a node that has the piece.
+	// HolderMs is the time of the first answer from a node that has the piece. For a page, it is
+	// that of the first byte of the response that completed the piece.
 	HolderMs float64 `json:"holder_ms,omitempty"`
 	// VerifiedMs is the time at which the piece first verified.
 	VerifiedMs float64 `json:"verified_ms,omitempty"`
@@ -84,6 +85,8 @@ type Steps struct {
 	StallCount int `json:"stall_count,omitempty"`
 	// UsedHTTPS is set if an entry node answered.
 	UsedHTTPS bool `json:"https,omitempty"`
+	// GatewayRoundTripMs is a page's round trip to the gateway that sent the piece, if it had measured that.
+	GatewayRoundTripMs float64 `json:"gateway_round_trip_ms,omitempty"`
 }
 
 // GetPieceBytes returns the size of the piece that the client got or failed to get.

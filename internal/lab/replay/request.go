@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/lab/browser"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
@@ -213,8 +215,9 @@ func (r *replayer) fetchPiece(ctx context.Context, fetcher Client, q query, entr
 	}
 	entry.LagMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
 	steps := stepRecorder{scheduledAt: q.scheduledAt}
+	ctx, pageSteps := browser.WithStepRecorder(ctx, q.scheduledAt)
 	piece, err := q.fetchKey(client.WithTrace(ctx, steps.observeEvent), fetcher)
-	entry.Steps = steps.getSteps()
+	entry.Steps = cmp.Or(pageSteps.GetSteps(), steps.getSteps())
 	entry.LatencyMs = workload.ToMilliseconds(time.Since(q.scheduledAt))
 	switch {
 	case err == nil:

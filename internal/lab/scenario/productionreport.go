@@ -82,7 +82,10 @@ func (h *Harness) reportProduction(start, fault, end resourceSample, hasPolls bo
 	r.reportLatencies()
 	r.requireLatencies()
 	r.reportWaits()
-	r.reportCosts(computeCosts(start, fault, r.all, h.load.reports), computeCosts(fault, end, r.all, h.load.reports))
+	r.reportPageWaits()
+	costsAfter := computeCosts(fault, end, r.all, h.load.reports)
+	r.reportCosts(computeCosts(start, fault, r.all, h.load.reports), costsAfter)
+	r.reportUpload(fault, end, float64(costsAfter.UploadRatio))
 	r.reportFirstHeaders()
 	if hasPolls {
 		r.reportPolls()
@@ -166,7 +169,7 @@ func (r *productionReporter) requireLatencies() {
 	r.RequireP99("floor under 1 s, as in P3", covered.computeStatistics(), check.MaxP99Ms*time.Millisecond)
 }
 
-// reportWaits covers only native clients with UDP, because the others have few or no trace events.
+// reportWaits covers native clients with UDP.
 func (r *productionReporter) reportWaits() {
 	table := Table{strings.Split("native, 30% down; mean ms\tlink\tset\t"+history.WaitColumns, "\t")}
 	addRow := func(piece, link, set string, w history.Waits) {

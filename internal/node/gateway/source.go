@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -32,6 +33,8 @@ type pieceSource struct {
 	// cache holds records whose payload is that of one kind. They have no checkpoint:
 	// each reply gets a proof from the node's current state, which also drops replaced blocks.
 	cache *cache.Cache
+	// fetchedBytes counts the segments from other nodes.
+	fetchedBytes atomic.Uint64
 
 	mutex   sync.Mutex
 	fetches map[content.Key]*sharedFetch
@@ -158,6 +161,7 @@ func (s *pieceSource) obtainReply(
 	}
 	reply, err = s.config.Backend.FetchReply(ctx, key, func(segment fetch.Segment) {
 		lookup.end(true)
+		s.fetchedBytes.Add(uint64(len(segment.Compressed)))
 		onSegment(segment)
 	})
 	lookup.end(err == nil)
@@ -166,6 +170,9 @@ func (s *pieceSource) obtainReply(
 
 // GetCacheSize returns the bytes of the cached pieces.
 func (g *Gateway) GetCacheSize() int { return g.pieces.cache.GetSize() }
+
+// GetFetchedBytes returns the size of the segments that the gateway has fetched from other nodes.
+func (g *Gateway) GetFetchedBytes() uint64 { return g.pieces.fetchedBytes.Load() }
 
 // removeFetch requires s.mutex.
 func (s *pieceSource) removeFetch(key content.Key, shared *sharedFetch) {
