@@ -26,6 +26,24 @@ const (
 	watchCandidateCount = 4
 )
 
+// headRetransmissionAges are the ages of the newest checkpoint at which a request for the next head is sent again,
+// because either datagram may be lost. The first is a second above Ethereum's block interval, so that a punctual head
+// costs no further wake-up.
+var headRetransmissionAges = []time.Duration{13 * time.Second, 14 * time.Second, 16 * time.Second}
+
+// planHeadTimeouts returns the wait after each transmission of a request whose answer is overdue after remaining, which
+// is wire.MaxHeadWait after the newest checkpoint was signed.
+func planHeadTimeouts(remaining time.Duration) (timeouts []time.Duration) {
+	age := wire.MaxHeadWait - remaining
+	for _, retransmissionAge := range headRetransmissionAges {
+		if retransmissionAge > age {
+			timeouts = append(timeouts, retransmissionAge-age)
+			age = retransmissionAge
+		}
+	}
+	return append(timeouts, wire.MaxHeadWait-age)
+}
+
 // watchHeads yields the heads that one random node pushes, or an error for each whose checkpoint is the
 // newest known and still stale. It ends after watchDuration, or once an answer is invalid or overdue.
 func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error] {
@@ -45,7 +63,8 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
 		for checkTime := startTime; isFound && time.Since(startTime.Round(0)).Abs() < watchDuration; {
 			var answer wire.Head
-			if lease.endpoint.ExchangeWithTimeouts(ctx, node, &request, &answer, 0, []time.Duration{time.Until(deadline)}) != nil {
+			timeouts := planHeadTimeouts(time.Until(deadline))
+			if lease.endpoint.ExchangeWithTimeouts(ctx, node, &request, &answer, 0, timeouts) != nil {
 				return
 			}
 			head, evidence := c.verifyHead(node, &request, &answer.Envelope)
