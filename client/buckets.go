@@ -251,10 +251,7 @@ func (c *Client) fetchOfBlock(
 	number uint64,
 	hash ledger.Hash,
 ) (*content.Piece, error) {
-	key.Reference = content.ByNumber(number)
-	if hash != (ledger.Hash{}) {
-		key.Reference = content.ByHash(hash)
-	}
+	key.Reference = selectReference(number, hash)
 	for deadline := time.Now().Add(DefaultTimeout); ; {
 		piece, err := getPiece(c.fetchKey(ctx, fetch.Request{Key: key, NumberHint: number}))
 		switch {
@@ -266,6 +263,14 @@ func (c *Client) fetchOfBlock(
 			return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}
 	}
+}
+
+// selectReference returns hash, or number if that is zero.
+func selectReference(number uint64, hash ledger.Hash) content.Reference {
+	if hash == (ledger.Hash{}) {
+		return content.ByNumber(number)
+	}
+	return content.ByHash(hash)
 }
 
 // waitForSlot delays the first read of the index of latest, if that block has just appeared.

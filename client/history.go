@@ -55,41 +55,19 @@ func (c *Client) FetchHistory(
 	first uint64,
 	last content.Reference,
 ) (*History, error) {
-	if err := c.requireIndex(); err != nil {
-		return nil, err
-	}
-	if number, isByNumber := last.Number(); isByNumber && number < first {
-		return nil, fmt.Errorf("first block %d is above last block %d", first, number)
-	}
-	history, err := repeatAfterReorganization(
-		func() (*History, error) { return c.readHistory(ctx, address, first, last) },
-	)
+	history, err := queryRange(ctx, c, first, last, func(header *content.Piece) (*History, error) {
+		candidates, err := c.readCandidates(ctx, address, first, header)
+		if err != nil {
+			return nil, err
+		}
+		blocks, err := c.readAddressBlocks(ctx, address, candidates)
+		isEmpty := func(block AddressBlock) bool { return len(block.Transactions) == 0 }
+		return &History{Last: header, Blocks: slices.DeleteFunc(blocks, isEmpty)}, err
+	})
 	if err != nil {
 		return nil, fmt.Errorf("history of %v: %w", address, err)
 	}
 	return history, nil
-}
-
-func (c *Client) readHistory(
-	ctx context.Context,
-	address common.Address,
-	first uint64,
-	last content.Reference,
-) (*History, error) {
-	header, err := c.Fetch(ctx, content.KindHeader, last)
-	if err != nil {
-		return nil, err
-	}
-	if first > header.Number {
-		return nil, fmt.Errorf("%w: first block %d is above block %d", ErrNotYetAvailable, first, header.Number)
-	}
-	buckets, err := c.readAddressBuckets(ctx, address, first, header.Number, header.Hash)
-	if err != nil {
-		return nil, err
-	}
-	blocks, err := c.readAddressBlocks(ctx, address, buckets)
-	isEmpty := func(block AddressBlock) bool { return len(block.Transactions) == 0 }
-	return &History{Last: header, Blocks: slices.DeleteFunc(blocks, isEmpty)}, err
 }
 
 func (c *Client) readAddressBuckets(
@@ -110,20 +88,19 @@ func (c *Client) readAddressBuckets(
 	return c.readBuckets(ctx, bucketRange{prefix: prefix, first: first, last: last, lastHash: lastHash})
 }
 
-// readAddressBlocks returns one element for each of buckets.
+// readAddressBlocks returns one element for each of candidates.
 func (c *Client) readAddressBlocks(
 	ctx context.Context,
 	address common.Address,
-	buckets []content.Bucket,
+	candidates []CandidateBlock,
 ) ([]AddressBlock, error) {
-	blocks := make([]AddressBlock, len(buckets))
+	blocks := make([]AddressBlock, len(candidates))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentIndexReads)
-	fingerprint := index.ComputeFingerprint(address[:])
-	for offset, bucket := range buckets {
-		block := AddressBlock{Number: bucket.Root.FirstNumber, Hash: bucket.Root.LastHash}
-		for _, position := range index.SelectPositions(bucket.Entries, fingerprint) {
-			block.Transactions = append(block.Transactions, AddressTransaction{Index: position.TransactionIndex})
+	for offset, candidate := range candidates {
+		block := AddressBlock{Number: candidate.Number, Hash: candidate.hash}
+		for _, transactionIndex := range candidate.transactionIndexes {
+			block.Transactions = append(block.Transactions, AddressTransaction{Index: transactionIndex})
 		}
 		blocks[offset] = block
 		if len(block.Transactions) > maxItemsPerBlock {
@@ -273,7 +250,7 @@ func (c *Client) readNewBlocks(
 			return nil, err
 		}
 		if first == cursor.first || buckets[0].Root.ParentHash == cursor.hashes[first-1] {
-			return c.readAddressBlocks(ctx, address, buckets)
+			return c.readAddressBlocks(ctx, address, convertBuckets(buckets, address))
 		}
 	}
 }

@@ -71,15 +71,22 @@ func checkIndexAgainstGeth(t *testing.T, mesh *harness.Devnet, blocks []ledger.B
 	scan := indextest.ScanBlocks(t, blocks...)
 	checkHistories(t, mesh, scan, "0-")
 	rpcURL := mesh.LoadManifest(t).RPCURL
+	compareCall := func(call string) {
+		actual := normalizeJSON(t, rpctest.PostRequest(t, rpcURL, call))
+		if expected := normalizeJSON(t, rpctest.PostRequest(t, gethURL, call)); actual != expected {
+			t.Errorf("%s gives %.600s, expected %.600s", call, actual, expected)
+		}
+	}
 	hashes := slices.SortedFunc(maps.Keys(scan.Hashes), ledger.Hash.Cmp)
 	for group := range slices.Chunk(append([]ledger.Hash{{1}}, hashes...), 10) {
 		for _, method := range []string{"eth_getTransactionByHash", "eth_getTransactionReceipt", "eth_getRawTransactionByHash"} {
-			call := rpctest.FormatCall(method, "%q", group[0])
-			actual := normalizeJSON(t, rpctest.PostRequest(t, rpcURL, call))
-			if expected := normalizeJSON(t, rpctest.PostRequest(t, gethURL, call)); actual != expected {
-				t.Errorf("%s gives %.600s, expected %.600s", call, actual, expected)
-			}
+			compareCall(rpctest.FormatCall(method, "%q", group[0]))
 		}
+	}
+	for _, address := range append(listByActivity(scan)[:6], common.Address{}) {
+		topic := common.BytesToHash(address[:])
+		compareCall(rpctest.FormatCall("eth_getLogs", `{"fromBlock":"0x0","address":%q}`, address))
+		compareCall(rpctest.FormatCall("eth_getLogs", `{"fromBlock":"0x0","topics":[null,%q]}`, topic))
 	}
 }
 

@@ -102,6 +102,12 @@ func (q *logQuery) scanRange(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := q.scanCandidates(ctx, first, last); !errors.Is(err, errNeedsScan) {
+		return err
+	}
+	if err := CheckLogRangeSize(first, last); err != nil {
+		return err
+	}
 	q.progress.startRange(first, last)
 	var previousHash ledger.Hash
 	for piece, err := range q.backend.fetcher.FetchRange(ctx, content.KindHeader, first, last) {
@@ -156,7 +162,7 @@ func checkLogRange(first, last, head uint64) error {
 	case last > head:
 		return codedError{codeInvalidParams, "block range extends beyond current head block"}
 	}
-	return CheckLogRangeSize(first, last)
+	return nil
 }
 
 // CheckLogRangeSize fails if one log query may not scan the blocks from first to last.
@@ -186,16 +192,18 @@ func (q *logQuery) scanBlock(ctx context.Context, hash ledger.Hash, header *type
 		q.progress.markComplete(header.Number.Uint64())
 		return
 	}
-	q.group.Go(func() error {
-		fetchBlock := func() (*content.Piece, error) {
-			return q.backend.requirePiece(ctx, content.KindBlock, content.ByHash(hash))
-		}
-		encoded, err := fetchAndEncode(ctx, fetchBlock, q.selectLogs)
-		if err != nil {
-			return err
-		}
-		return q.addLogs(header.Number.Uint64(), encoded)
-	})
+	q.group.Go(func() error { return q.readLogs(ctx, hash, header.Number.Uint64()) })
+}
+
+func (q *logQuery) readLogs(ctx context.Context, hash ledger.Hash, number uint64) error {
+	fetchBlock := func() (*content.Piece, error) {
+		return q.backend.requirePiece(ctx, content.KindBlock, content.ByHash(hash))
+	}
+	encoded, err := fetchAndEncode(ctx, fetchBlock, q.selectLogs)
+	if err != nil {
+		return err
+	}
+	return q.addLogs(number, encoded)
 }
 
 func (q *logQuery) selectLogs(block ledger.Block) ([]*types.Log, error) {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"github.com/ethereum/go-ethereum/common"
+
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
@@ -16,6 +18,9 @@ import (
 type transactionFinder interface {
 	HasIndex() bool
 	FindTransaction(ctx context.Context, hash ledger.Hash) (*content.Piece, error)
+	ListCandidateBlocks(
+		ctx context.Context, addresses []common.Address, first uint64, last content.Reference,
+	) ([]client.CandidateBlock, error)
 }
 
 // getFinder returns nil if the network has no transaction index.

@@ -167,10 +167,10 @@ func TestLogsNeverMixForks(t *testing.T) {
 }
 
 func TestLogLimits(t *testing.T) {
-	if err := checkLogRange(1, maxLogRange, maxLogRange); err != nil {
+	if err := CheckLogRangeSize(1, maxLogRange); err != nil {
 		t.Errorf("range at the limit: %v", err)
 	}
-	if err := checkLogRange(0, maxLogRange, maxLogRange); err == nil || !strings.Contains(err.Error(), "10000 blocks") {
+	if err := CheckLogRangeSize(0, maxLogRange); err == nil || !strings.Contains(err.Error(), "10000 blocks") {
 		t.Errorf("range above the limit: error = %v", err)
 	}
 	query := &logQuery{responseSize: maxResponseSize - len("[{}]"), logsByNumber: map[uint64][]byte{}, account: new(memoryAccount)}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"maps"
 	"slices"
 	"sync"
 )
@@ -8,25 +9,37 @@ import (
 // scanProgress records which blocks of a log query are complete. The zero value is that of
 // a query by hash, which has no range. It is safe for concurrent use.
 type scanProgress struct {
-	mutex sync.Mutex
-	first uint64
-	// isComplete is indexed from first.
-	isComplete []bool
+	mutex       sync.Mutex
+	first, last uint64
+	// incomplete has the numbers of the blocks that the query still has to read.
+	incomplete map[uint64]bool
 }
 
+// startRange starts a query that reads every block from first to last.
 func (p *scanProgress) startRange(first, last uint64) {
+	numbers := make([]uint64, last-first+1)
+	for offset := range numbers {
+		numbers[offset] = first + uint64(offset)
+	}
+	p.startBlocks(first, last, numbers)
+}
+
+// startBlocks starts a query that reads only numbers of the blocks from first to last.
+func (p *scanProgress) startBlocks(first, last uint64, numbers []uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.first = first
-	p.isComplete = make([]bool, last-first+1)
+	p.last = last
+	p.incomplete = map[uint64]bool{}
+	for _, number := range numbers {
+		p.incomplete[number] = true
+	}
 }
 
 func (p *scanProgress) markComplete(number uint64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.isComplete) > 0 {
-		p.isComplete[number-p.first] = true
-	}
+	delete(p.incomplete, number)
 }
 
 // findCompletePrefix returns the leading blocks that are complete, or else the first block.
@@ -34,6 +47,9 @@ func (p *scanProgress) markComplete(number uint64) {
 func (p *scanProgress) findCompletePrefix() (first, last uint64, exists bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count := max(slices.Index(p.isComplete, false), 1)
-	return p.first, p.first + uint64(count) - 1, count < len(p.isComplete)
+	last = p.first
+	if len(p.incomplete) > 0 {
+		last = max(slices.Min(slices.Collect(maps.Keys(p.incomplete))), p.first+1) - 1
+	}
+	return p.first, last, last < p.last
 }

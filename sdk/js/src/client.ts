@@ -24,6 +24,7 @@ import { WitnessCollector } from './mesh/witnesses.js';
 import { type Network, parseAddress, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
 import { BucketReader } from './transactions/buckets.js';
+import { type CandidateBlock, listCandidateBlocks } from './transactions/candidates.js';
 import { findTransaction, waitForTransaction, type WaitOptions } from './transactions/find.js';
 import {
   type AddressSubscriptionOptions, fetchHistory, followAddress, type History, type WatchedBlock,
@@ -73,6 +74,11 @@ export interface CopyReport {
   /** The URL of the node that collected the statements. */
   reporterUrl: string;
   copies: Copy[];
+}
+
+function parseRange(first: number, last: BlockReference): [number, BlockReference] {
+  const lastBlock = parseReference(last);
+  return [parseInteger('first', first, 0, typeof lastBlock === 'number' ? lastBlock : undefined), lastBlock];
 }
 
 /** Fetches headers, bodies and receipts, and verifies them. It sends nothing until the first fetch. */
@@ -216,9 +222,17 @@ export class NuvolaClient {
 
   /** Returns all transactions that touch `address` from block `first` up to `last`, or rejects. A range that starts before the index gives `OutsideIndexError`. */
   async fetchHistory(address: string, first: number, last: BlockReference = 'latest', options: FetchOptions = {}): Promise<History> {
-    const lastBlock = parseReference(last);
-    const firstBlock = parseInteger('first', first, 0, typeof lastBlock === 'number' ? lastBlock : undefined);
-    return fetchHistory(this.#buckets, parseAddress(address), firstBlock, lastBlock, options);
+    return fetchHistory(this.#buckets, parseAddress(address), ...parseRange(first, last), options);
+  }
+
+  /**
+   * Returns the blocks from `first` up to `last` that may touch one of `addresses`, in order. No other block of the
+   * range does. It reads no transaction, and rejects like `fetchHistory`.
+   */
+  async listCandidateBlocks(
+    addresses: string[], first: number, last: BlockReference = 'latest', options: FetchOptions = {},
+  ): Promise<CandidateBlock[]> {
+    return listCandidateBlocks(this.#buckets, addresses.map(parseAddress), ...parseRange(first, last), options);
   }
 
   /**

@@ -85,6 +85,11 @@ export class ConflictingHistoriesError extends UnavailableError {
   }
 }
 
+/** The range of a query has more transactions of one address than `MAX_HISTORY_LENGTH`. Split the range. */
+export class TooManyTransactionsError extends NuvolaError {
+  override name = 'TooManyTransactionsError';
+}
+
 /** The network has no transaction index, or the answer needs blocks that it does not cover. */
 export class OutsideIndexError extends UnavailableError {
   override name = 'OutsideIndexError';

@@ -6,7 +6,7 @@ export type { Log, Receipt } from './decode/receipt.js';
 export type { Transaction } from './decode/transaction.js';
 export {
   ConflictingHistoriesError, InvalidInputError, LeaseExpiredError, NoSuchIndexError, NotFoundError,
-  NotYetAvailableError, NuvolaError, OutsideAnchorError, OutsideIndexError, UnavailableError,
+  NotYetAvailableError, NuvolaError, OutsideAnchorError, OutsideIndexError, TooManyTransactionsError, UnavailableError,
   UnsupportedEnvironmentError, UpgradeRequiredError, VerificationError, WrongPositionError,
 } from './errors.js';
 export type { SubscriptionOptions } from './heads.js';
@@ -20,6 +20,7 @@ export { ProviderRpcError } from './provider/errors.js';
 export { NuvolaProvider, type ProviderMessage, type ProviderOptions } from './provider/provider.js';
 export type { StateStorage } from './storage.js';
 export { RECENT_BLOCK_COUNT } from './transactions/buckets.js';
+export type { CandidateBlock } from './transactions/candidates.js';
 export type { WaitOptions } from './transactions/find.js';
 export type { AddressBlock, AddressSubscriptionOptions, AddressTransaction, History, WatchedBlock } from './transactions/history.js';
 export { type Anchor, type PinnedRoot, trustHash, trustRoot, trustSigners } from './verify/anchor.js';

@@ -101,17 +101,36 @@ export function* formatLogs(block: EncodedBlock, indexes: Set<number>): Task<Log
   return lists.flat();
 }
 
+/** A transaction with its receipt. Both have the sender, whose recovery is the largest cost. */
+export interface DecodedItem {
+  transaction: Transaction;
+  receipt: Receipt;
+}
+
+function* formatOutcome(header: Header, outcome: Outcome, index: number): Task<DecodedItem> {
+  const transaction = yield* formatTransaction(header, outcome.transaction, index);
+  const logs = yield* formatReceiptLogs(outcome, formatPosition(header, index), transaction.hash, outcome.firstLogIndex);
+  const { bloom } = yield* expandReceipt(outcome.receipt);
+  return { transaction, receipt: formatReceipt(transaction, { ...outcome, bloom }, logs, outcome.gasUsed) };
+}
+
+/** Returns the transactions at those of `indexes` that exist. */
+export function* formatItems(block: EncodedBlock, indexes: number[]): Task<DecodedItem[]> {
+  const header = decodeHeader(block.header);
+  const outcomes = yield* listOutcomes(header, block);
+  const items: DecodedItem[] = [];
+  for (const index of indexes) {
+    if (outcomes[index]) items.push(yield* formatOutcome(header, outcomes[index], index));
+  }
+  return items;
+}
+
 /** Returns the receipts from index `start` to before `end`, without `blobGasPrice`. */
 export function* formatReceipts(block: EncodedBlock, start = 0, end = Infinity): Task<Receipt[]> {
   const header = decodeHeader(block.header);
   const outcomes = yield* listOutcomes(header, block);
   return yield* mapTasks(outcomes.slice(start, end), function* (outcome, offset) {
-    const index = start + offset;
-    const transaction = yield* formatTransaction(header, outcome.transaction, index);
-    const position = formatPosition(header, index);
-    const logs = yield* formatReceiptLogs(outcome, position, transaction.hash, outcome.firstLogIndex);
-    const { bloom } = yield* expandReceipt(outcome.receipt);
-    return formatReceipt(transaction, { ...outcome, bloom }, logs, outcome.gasUsed);
+    return (yield* formatOutcome(header, outcome, start + offset)).receipt;
   });
 }
 

@@ -5,6 +5,7 @@ import type { ProvenItem } from '../verify/item.js';
 import { splitReceipts } from '../verify/ledger.js';
 import type { Piece } from '../verify/reply.js';
 import { runInSlices, type Task } from '../verify/task.js';
+import type { DecodedItem } from './block.js';
 import {
   countLogs, formatReceipt, formatReceiptLogs, type Receipt, splitConsensusReceipt, splitPieceReceipt,
 } from './receipt.js';
@@ -33,18 +34,19 @@ export function decodeTransaction({ header, item }: EncodedItem): Promise<Transa
  * Returns the receipt of a result of `fetchItem`, without the fields that the piece does not prove.
  * From index 2 on, `logIndex` needs the block's `receipts` in the piece.
  */
-export function decodeReceipt(piece: EncodedItem): Promise<Receipt> {
-  return runInSlices(formatItemReceipt(piece));
+export async function decodeReceipt(piece: EncodedItem): Promise<Receipt> {
+  return (await runInSlices(formatItem(piece))).receipt;
 }
 
-function* formatItemReceipt(piece: EncodedItem): Task<Receipt> {
+/** Returns the results of `decodeTransaction` and `decodeReceipt`. */
+export function* formatItem(piece: EncodedItem): Task<DecodedItem> {
   const { item } = piece;
   const header = decodeHeader(piece.header);
   const transaction = yield* formatTransaction(header, item.transaction, item.index);
   const receipt = splitConsensusReceipt(item.receipt);
   const firstLogIndex = yield* countEarlierLogs(piece);
   const logs = yield* formatReceiptLogs(receipt, formatPosition(header, item.index), transaction.hash, firstLogIndex);
-  return formatReceipt(transaction, receipt, logs, item.gasUsed);
+  return { transaction, receipt: formatReceipt(transaction, receipt, logs, item.gasUsed) };
 }
 
 /** Reports whether the `logIndex` of an item depends on receipts that its proofs lack. */

@@ -10,8 +10,9 @@ import type { Piece } from '../verify/reply.js';
 import { iterateList } from '../verify/rlp.js';
 import { runInSlices, type Task } from '../verify/task.js';
 import type { Backend } from './backend.js';
+import { findCandidateBlocks, selectIndexedAddresses } from './indexed-logs.js';
 import { type NumberOrTag, parseBlockHash, parseData, parseNumberOrTag } from './parameters.js';
-import { listNumbers, scanHeaders } from './scan.js';
+import { listNumbers, scanBlocks, scanHeaders } from './scan.js';
 
 /** Each block costs one request, and a node accepts 50 per second from one address. */
 const MAX_LOG_RANGE = 1000;
@@ -44,9 +45,9 @@ function suggestRange(first: number, last: number): string {
 /** Any failure fails the whole query, so a result is never incomplete. */
 class LogQuery {
   #resultSize = 0;
-  /** The blocks of a range, and those whose logs are within the limit of the result. */
-  #numbers: number[] = [];
-  readonly #completeNumbers = new Set<number>();
+  #range: [number, number] = [0, 0];
+  /** The blocks of the range whose logs are not yet in the result, in order. */
+  #incompleteNumbers = new Set<number>();
 
   /** `positions` constrains the address and then each topic. */
   constructor(readonly backend: Backend, readonly positions: Alternatives[], readonly signal: AbortSignal) {}
@@ -58,28 +59,38 @@ class LogQuery {
   }
 
   async scanRange(from: NumberOrTag, to: NumberOrTag): Promise<Log[]> {
-    const numbers = await this.#listNumbers(from, to);
-    this.#numbers = numbers;
-    const lists = await scanHeaders(this.backend, numbers, this.signal, async (header) => {
+    const range = await this.#resolveRange(from, to);
+    const [first, last] = range;
+    const [emitters = [], ...topics] = this.positions.map((accepted) => [...accepted.keys()]);
+    const candidates = await findCandidateBlocks(
+      this.backend.client, selectIndexedAddresses(emitters, topics), range, last - first < MAX_LOG_RANGE, this.signal,
+    );
+    if ((candidates?.length ?? last - first + 1) > MAX_LOG_RANGE) {
+      const suggestion = suggestRange(first, first + MAX_LOG_RANGE - 1);
+      throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks. ${suggestion}`);
+    }
+    const numbers = candidates?.map(({ number }) => number) ?? listNumbers(first, last);
+    this.#range = range;
+    this.#incompleteNumbers = new Set(numbers);
+    const scanBlock = async (header: Header): Promise<Log[]> => {
       const logs = await this.#scanBlock(header);
-      this.#completeNumbers.add(Number(header.number));
+      this.#incompleteNumbers.delete(Number(header.number));
       return logs;
-    });
+    };
+    const lists = await (candidates
+      ? scanBlocks(this.backend, candidates.map(({ reference }) => reference), this.signal, scanBlock)
+      : scanHeaders(this.backend, numbers, this.signal, scanBlock));
     return lists.flat();
   }
 
-  async #listNumbers(from: NumberOrTag, to: NumberOrTag): Promise<number[]> {
+  async #resolveRange(from: NumberOrTag, to: NumberOrTag): Promise<[number, number]> {
     if (from === 'pending' || to === 'pending') throw new InvalidInputError('pending logs are not supported');
     const head = typeof from === 'number' && typeof to === 'number' ? undefined : await this.backend.client.fetchPiece('header', 'latest');
     const first = await this.backend.resolveTag(from, head);
     const last = await this.backend.resolveTag(to, head);
     if (first > last || (from === 'latest' && to !== from)) throw new InvalidInputError('invalid block range params');
     if (last > (head?.number ?? (await this.backend.clampToHead(last)))) throw new InvalidInputError('block range extends beyond current head block');
-    if (last - first >= MAX_LOG_RANGE) {
-      const suggestion = suggestRange(first, first + MAX_LOG_RANGE - 1);
-      throw new InvalidInputError(`block range ${first}-${last} exceeds the limit of ${MAX_LOG_RANGE} blocks. ${suggestion}`);
-    }
-    return listNumbers(first, last);
+    return [first, last];
   }
 
   async #scanBlock(header: Header): Promise<Log[]> {
@@ -112,9 +123,9 @@ class LogQuery {
 
   /** Suggests the leading blocks that are complete, or else the first block. */
   #suggestPrefix(): string {
-    const [first = 0, second] = this.#numbers;
-    const count = Math.max(this.#numbers.findIndex((number) => !this.#completeNumbers.has(number)), 1);
-    return second === undefined ? '' : ` ${suggestRange(first, first + count - 1)}`;
+    const [first, last] = this.#range;
+    const [end = first] = this.#incompleteNumbers;
+    return first === last ? '' : ` ${suggestRange(first, Math.max(end - 1, first))}`;
   }
 
   #matchBloom(bloom: Uint8Array): boolean {

@@ -1,20 +1,24 @@
 // Lists the transactions of an address, as client/history.go does.
-import { decodeHex, type Hex } from '../bytes.js';
+import pLimit from 'p-limit';
+
+import type { Hex } from '../bytes.js';
 import type { FetchOptions } from '../client.js';
-import { decodeReceipts, decodeTransactions } from '../decode/block.js';
-import { decodeReceipt, decodeTransaction } from '../decode/item.js';
+import { formatItems } from '../decode/block.js';
+import { formatItem } from '../decode/item.js';
 import type { Receipt } from '../decode/receipt.js';
 import type { Transaction } from '../decode/transaction.js';
-import { NotYetAvailableError, OutsideIndexError, UnavailableError } from '../errors.js';
+import { OutsideIndexError, UnavailableError } from '../errors.js';
 import type { SubscriptionOptions } from '../heads.js';
 import type { BlockReference } from '../key.js';
-import { type Bucket, computeFingerprint, listCandidates } from '../verify/bucket.js';
+import type { Bucket } from '../verify/bucket.js';
 import type { Piece } from '../verify/reply.js';
-import {
-  type BucketReader, RECENT_BLOCK_COUNT, repeatAfterReorganization, ReplacedError, runScoped,
-} from './buckets.js';
+import { mapTasks, runInSlices } from '../verify/task.js';
+import { type BucketReader, RECENT_BLOCK_COUNT, ReplacedError, runScoped, type ScopedOptions } from './buckets.js';
+import { type Candidate, convertBuckets, queryRange, readAddressBuckets, readCandidates } from './candidates.js';
 import { followHeads } from './follow.js';
 
+/** Keeps the client's concurrent fetches busy while blocks are decoded, and bounds the whole blocks in memory. */
+const MAX_CONCURRENT_BLOCK_COUNT = 32;
 /** Beyond this many item reads, the whole block is faster. */
 const MAX_ITEMS_PER_BLOCK = 32;
 
@@ -57,53 +61,41 @@ function touchesAddress({ from, to, contractAddress, logs }: Receipt, address: H
     || logs.some((log) => log.address === address || log.topics.includes(topic));
 }
 
-function readAddressBuckets(
-  reader: BucketReader, address: Hex, first: number, last: Piece, options: FetchOptions,
-): Promise<Bucket[]> {
-  const start = reader.getStart();
-  if (first < start) throw new OutsideIndexError(`the range starts at block ${first}, and the index at block ${start}`);
-  const fingerprint = computeFingerprint(decodeHex(address));
-  return reader.readBuckets({ fingerprint, first, last: last.number, lastHash: last.hash }, options);
-}
-
-/** `piece` is the item at `index`, or its whole block. */
-async function decodeCandidate(piece: Piece, index: number): Promise<AddressTransaction> {
-  const { header, item } = piece;
-  if (item) {
-    return { transaction: await decodeTransaction({ header, item }), receipt: await decodeReceipt({ header, item }) };
+async function readAddressBlock(
+  reader: BucketReader, address: Hex, { number, reference, indexes }: Candidate, options: ScopedOptions,
+): Promise<AddressBlock> {
+  let items: AddressTransaction[];
+  let pieces: Piece[];
+  if (indexes.length > MAX_ITEMS_PER_BLOCK) {
+    const block = await reader.fetchOfBlock({ kind: 'block' }, reference, options);
+    pieces = [block];
+    items = await runInSlices(formatItems(block, indexes), options.signal);
+  } else {
+    pieces = await Promise.all(indexes.map((index) => reader.fetchOfBlock({ kind: 'item', index }, reference, options)));
+    const existing = pieces.flatMap(({ header, item }) => (item ? { header, item } : []));
+    items = await runInSlices(mapTasks(existing, formatItem), options.signal);
   }
-  const [transaction] = piece.body ? await decodeTransactions(piece, index, index + 1) : [];
-  const [receipt] = transaction ? await decodeReceipts(piece, index, index + 1) : [];
-  if (transaction && receipt) return { transaction, receipt };
-  throw new UnavailableError(`unavailable: block ${piece.number} lacks transaction ${index} of the signed index`);
+  const hash = typeof reference === 'string' ? reference : pieces[0]?.hash;
+  if (items.length < indexes.length || !hash) {
+    throw new UnavailableError(`unavailable: block ${number} lacks a transaction that the signed index lists`);
+  }
+  // Another key can have the same fingerprint.
+  return { number, hash, transactions: items.filter(({ receipt }) => touchesAddress(receipt, address)) };
 }
 
 function readAddressBlocks(
-  reader: BucketReader, address: Hex, buckets: Bucket[], callerOptions: FetchOptions,
+  reader: BucketReader, address: Hex, candidates: Candidate[], callerOptions: FetchOptions,
 ): Promise<AddressBlock[]> {
-  const fingerprint = computeFingerprint(decodeHex(address));
-  return runScoped(callerOptions, (options) => Promise.all(buckets.map(async (bucket) => {
-    const { number, hash } = bucket;
-    const indexes = listCandidates(bucket, fingerprint);
-    const isBusy = indexes.length > MAX_ITEMS_PER_BLOCK;
-    const whole = isBusy ? await reader.fetchOfBlock({ kind: 'block' }, hash, options) : undefined;
-    const candidates = await Promise.all(indexes.map(async (index) => (
-      decodeCandidate(whole ?? await reader.fetchOfBlock({ kind: 'item', index }, hash, options), index)
-    )));
-    // Another key can have the same fingerprint.
-    return { number, hash, transactions: candidates.filter(({ receipt }) => touchesAddress(receipt, address)) };
-  })));
+  return runScoped(callerOptions, (options) => pLimit(MAX_CONCURRENT_BLOCK_COUNT)
+    .map(candidates, (candidate) => readAddressBlock(reader, address, candidate, options)));
 }
 
-export async function fetchHistory(
+export function fetchHistory(
   reader: BucketReader, address: Hex, first: number, lastReference: BlockReference, options: FetchOptions,
 ): Promise<History> {
-  reader.requireIndex();
-  return repeatAfterReorganization(async () => {
-    const last = await reader.source.client.fetchPiece('header', lastReference, options);
-    if (first > last.number) throw new NotYetAvailableError(`not yet available: block ${first} is after the last`);
-    const buckets = await readAddressBuckets(reader, address, first, last, options);
-    const blocks = await readAddressBlocks(reader, address, buckets, options);
+  return queryRange(reader, first, lastReference, options, async (last) => {
+    const candidates = await readCandidates(reader, address, first, last, options);
+    const blocks = await readAddressBlocks(reader, address, candidates, options);
     return { last, blocks: blocks.filter(({ transactions }) => transactions.length > 0) };
   });
 }
@@ -126,7 +118,7 @@ export async function followAddress(
       // Each pass adds one ancestor, and finds the other buckets in the cache.
       do buckets = await readAddressBuckets(reader, address, --first, head, { signal });
       while (first > firstBlock && buckets[0]?.parentHash !== hashes.get(first - 1));
-      for (const block of await readAddressBlocks(reader, address, buckets, { signal })) {
+      for (const block of await readAddressBlocks(reader, address, convertBuckets(buckets, address), { signal })) {
         for (const number of hashes.keys()) {
           if (number > block.number || number + RECENT_BLOCK_COUNT < block.number) hashes.delete(number);
         }

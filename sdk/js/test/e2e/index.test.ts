@@ -52,6 +52,25 @@ test('the provider answers by hash without a hint, as nuvola rpc does', async ()
   }
 });
 
+test('eth_getLogs reads only the blocks that the index lists', async (t) => {
+  const provider = new NuvolaProvider(client);
+  const logs = RECEIPTS.flatMap((receipt) => receipt.logs);
+  const topic = `0x${ADDRESS.slice(2).padStart(64, '0')}`;
+  const { address } = logs[0] ?? assert.fail();
+  const queryLogs = (filter: object, first = FIRST): Promise<unknown> => provider.request({
+    method: 'eth_getLogs', params: [{ fromBlock: formatQuantity(first), toBlock: formatQuantity(LAST), ...filter }],
+  });
+  assert.deepEqual(await queryLogs({ address }), logs.filter((log) => log.address === address));
+  assert.deepEqual(await queryLogs({ topics: [null, topic] }), logs.filter(({ topics }) => topics[1] === topic));
+  const { mock } = t.mock.method(client, 'fetchPiece');
+  const idle = { address: `0x${'11'.repeat(20)}` };
+  assert.deepEqual(await queryLogs(idle), []);
+  assert.deepEqual(new Set(mock.calls.map((call) => call.arguments[1])), new Set([LAST]));
+  // A range that starts before the index is scanned.
+  assert.deepEqual(await queryLogs(idle, FIRST - 1), []);
+  assert.ok(mock.callCount() > LAST - FIRST);
+});
+
 test('the client and viem wait for a transaction that lacks confirmations', { timeout: 60_000 }, async () => {
   // The devnet replaces no block with 3 descendants.
   const eager = new NuvolaClient(DEVNET_NETWORK, { confirmations: 3 });
