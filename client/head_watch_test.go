@@ -47,6 +47,13 @@ func TestSubscriptionDeliversEveryHeadInTime(t *testing.T) {
 		var heldCount atomic.Int64
 		return func(request *wire.WatchHead) bool { return request.KnownTime > 0 && heldCount.Add(1) <= 5 }
 	}
+	// The third and the fifth held answer are lost.
+	selectLost := func() func(*wire.WatchHead) bool {
+		var heldCount atomic.Int64
+		return func(request *wire.WatchHead) bool {
+			return request.KnownTime > 0 && slices.Contains([]int64{3, 5}, heldCount.Add(1))
+		}
+	}
 	dropHead := func(transport.Replier, *wire.Head) {}
 	for name, test := range map[string]struct {
 		headHandler
@@ -55,6 +62,7 @@ func TestSubscriptionDeliversEveryHeadInTime(t *testing.T) {
 		"honest":          {maxDelay: time.Second},
 		"earlier release": {headHandler{isAffected: isAny, sendHead: dropHead}, 3 * time.Second},
 		"withholding":     {headHandler{isAffected: selectHeld(), sendHead: dropHead}, 10 * time.Second},
+		"lost datagram":   {headHandler{isAffected: selectLost(), sendHead: dropHead}, 3 * time.Second},
 		"delaying": {headHandler{isAffected: selectHeld(), sendHead: func(replier transport.Replier, head *wire.Head) {
 			time.AfterFunc(11*time.Second, func() { replier.Reply(head) })
 		}}, 10 * time.Second},
