@@ -133,6 +133,7 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 			reply.Availability = wire.AvailabilityAbsent
 		}
 		s.addReferral(reply, request, found, int(request.ReferralCount), replyLimit)
+		s.addFarRegions(reply, request, found, replyLimit)
 	}
 	if request.ReferralCount == wire.SlotPeersReferralCount && reply.Availability != wire.AvailabilityBusy {
 		s.addSlotPeers(reply, replyLimit)
@@ -173,6 +174,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 		case request.Kind == content.KindHeader && s.recent.Headers.FindHeader(found.id) != nil:
 			// A client that reads only recent headers gets no other referral, and would stay on the seeds.
 			s.addReferral(reply, request, found, min(int(request.ReferralCount), countFittingContacts(reply, min(replyLimit, pairSize))), 0)
+			s.addFarRegions(reply, request, found, replyLimit)
 		case request.KnownCheckpoint == (wire.Digest{}):
 			// A new client would otherwise need the seeds for its next fetch too.
 			s.addReferral(reply, request, found, min(referralCount, countFittingContacts(reply, replyLimit)), 0)

@@ -12,8 +12,8 @@ import (
 const (
 	// NearMargin is the spread of round trips within a region.
 	NearMargin = 40 * time.Millisecond
-	// A referral starts with up to nearReferralCount near peers.
-	nearReferralCount = 3
+	// A referral starts with up to nearReferralCount near peers, which is one wave of a client's lookup.
+	nearReferralCount = 4
 )
 
 // orderByRoundTrip returns the peers of a referral to target, best first. A client follows its nearest referrer, so near
@@ -24,6 +24,10 @@ func (t *Table) orderByRoundTrip(owners, others []*Peer, target uint64, now time
 		return append(owners, others...)
 	}
 	holders, nearRoutes := t.findNearHolders(owners, target, now)
+	// A node with a slow uplink keeps no slot, and is then the last choice.
+	slices.SortStableFunc(holders, func(a, b *Peer) int {
+		return cmp.Compare(min(b.Status.SlotStart, 1), min(a.Status.SlotStart, 1))
+	})
 	ordered := make([]*Peer, 0, nearReferralCount)
 	remaining := make([]*Peer, 0, len(holders))
 	for _, holder := range holders {

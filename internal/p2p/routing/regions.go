@@ -1,0 +1,81 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+const (
+	// Two peers whose round trips differ by up to regionTolerance may be in one region.
+	regionTolerance = NearMargin / 4
+	// One of contactsPerRegion is live in 91% of the cases while 30% of the nodes are down.
+	contactsPerRegion = 2
+	// Among the regionCandidateCount closest peers of a target, a region with 5% of the nodes has two in 84% of the
+	// cases, and one in 96%.
+	regionCandidateCount = 64
+)
+
+// AddFarRegions appends up to maxCount peers to referral, at the far round trips that it lacks. A client can tell from
+// its own round trip which of them may be near it. Likely holders of target are preferred, but even a near peer without
+// the record saves the client two far round trips. slotBlock is nil unless it is the number of a block in a slot.
+func (t *Table) AddFarRegions(
+	referral []wire.Contact, target uint64, slotBlock *uint64, maxCount int, now time.Time,
+) []wire.Contact {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var roundTrips []time.Duration
+	for _, contact := range referral {
+		if peer := t.findPeer(contact); peer != nil {
+			roundTrips = append(roundTrips, peer.minRoundTrip.value)
+		}
+	}
+	maxLength := len(referral) + maxCount
+	candidates := t.listFarCandidates(target, slotBlock, now)
+	for count := range contactsPerRegion {
+		for _, peer := range candidates {
+			isLacking := countSimilarRoundTrips(roundTrips, peer.minRoundTrip.value) <= count
+			if isLacking && len(referral) < maxLength && !slices.Contains(referral, peer.Contact) {
+				referral = append(referral, peer.Contact)
+				roundTrips = append(roundTrips, peer.minRoundTrip.value)
+			}
+		}
+	}
+	return referral
+}
+
+// listFarCandidates returns far holders of the slot in random order, and then the far peers closest to the target,
+// which are its owners and the holders of its near copies.
+func (t *Table) listFarCandidates(target uint64, slotBlock *uint64, now time.Time) (candidates []*Peer) {
+	isFar := func(peer *Peer) bool {
+		return t.nearLimit > 0 && peer.minRoundTrip.value > t.nearLimit && peer.isCounted(now)
+	}
+	if slotBlock != nil {
+		for _, peer := range t.getSlotPeers(wire.GetBlockSlot(*slotBlock)) {
+			if isFar(peer) && peer.Status.SlotStart.Covers(*slotBlock) {
+				candidates = append(candidates, peer)
+			}
+		}
+		SampleSlice(candidates, len(candidates))
+	}
+	walkedCount := 0
+	for peer := range t.walkPrefix(target, 0) {
+		if walkedCount++; walkedCount > regionCandidateCount {
+			break
+		}
+		if isFar(peer) {
+			candidates = append(candidates, peer)
+		}
+	}
+	return candidates
+}
+
+func countSimilarRoundTrips(roundTrips []time.Duration, compared time.Duration) (count int) {
+	for _, roundTrip := range roundTrips {
+		if (roundTrip - compared).Abs() <= regionTolerance {
+			count++
+		}
+	}
+	return count
+}
