@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -17,8 +18,8 @@ import (
 // lookupRoundCount rounds include one with the longest referrals.
 const lookupRoundCount = 3
 
-// recentCheckpoint makes block 0 a final block whose number every node resolves.
-var recentCheckpoint = &commitment.Checkpoint{Size: commitment.TileSize}
+// recentCheckpoint makes block 0 a final block whose number every node resolves, and which has left its slot.
+var recentCheckpoint = &commitment.Checkpoint{Size: wire.SlotDepth + commitment.TileSize}
 
 // simulatedLookup drives a lookup.Lookup for block 0 on a simulated clock. It is
 // also its lookup.Directory, because sampled records have positions but no keys.
@@ -52,14 +53,37 @@ type reply struct {
 
 // runLookup returns the milliseconds until a holder of a random block has
 // answered, or infinity if none does.
-func (s *snapshot) runLookup(class string, client *routing.ContactCache, answerTime time.Duration) float64 {
+func (s *snapshot) runLookup(class string, client simulatedClient, answerTime time.Duration) float64 {
 	return s.newLookup(class, client, answerTime).runEvents()
 }
 
-func (s *snapshot) newLookup(class string, client *routing.ContactCache, answerTime time.Duration) *simulatedLookup {
+// buildMemory returns the state of client after its earlier fetches, each of which has got one referral.
+func (s *snapshot) buildMemory(client simulatedClient) *lookup.Memory {
+	memory := new(lookup.Memory)
+	for _, referrer := range client.referrers {
+		earlier := lookup.New(lookup.Config{
+			Seeds: []wire.Contact{referrer.Contact}, Directory: routing.NewContactCache(nil), Memory: memory,
+			ReadWallClock: func() time.Time { return convertTime(0) }, IsExcluded: func(wire.Contact) bool { return false },
+		})
+		actions, _ := earlier.Step(convertTime(0), lookup.Timeout{})
+		answer := lookup.Answered{
+			Query: actions[0].(lookup.Ask).Query, RoundTrip: netsim.Reference.RTT, Evidence: new(content.Evidence),
+		}
+		answer.Contacts, _ = s.listReferrals(referrer, s.random.Uint64(), int(answer.Query.Request.ReferralCount))
+		answer.RoundTrips = listRoundTrips(answer.Contacts)
+		earlier.Step(convertTime(0), answer)
+	}
+	return memory
+}
+
+func listRoundTrips(contacts []wire.Contact) []time.Duration {
+	return slices.Repeat([]time.Duration{netsim.Reference.RTT}, len(contacts))
+}
+
+func (s *snapshot) newLookup(class string, client simulatedClient, answerTime time.Duration) *simulatedLookup {
 	halfCount, half := len(s.records)/2, s.random.IntN(2)
 	block, tile := s.records[half*halfCount+s.random.IntN(halfCount)], s.records[(1-half)*halfCount+s.random.IntN(halfCount)]
-	l := &simulatedLookup{ContactCache: client, snapshot: s, answerTime: answerTime, block: block, target: tile.position}
+	l := &simulatedLookup{ContactCache: client.contacts, snapshot: s, answerTime: answerTime, block: block, target: tile.position}
 	key := content.Key{Kind: content.KindBody}
 	switch class {
 	case classHash:
@@ -68,7 +92,7 @@ func (s *snapshot) newLookup(class string, client *routing.ContactCache, answerT
 		l.tile = tile
 	}
 	l.engine = lookup.New(lookup.Config{
-		Key: key, MaxRounds: lookupRoundCount, Directory: l, Memory: new(lookup.Memory),
+		Key: key, MaxRounds: lookupRoundCount, Directory: l, Memory: s.buildMemory(client),
 		BlockCountHint: math.MaxUint64, // No number is at the tip.
 		ReadWallClock:  func() time.Time { return convertTime(l.now) }, IsExcluded: func(wire.Contact) bool { return false },
 	})
@@ -166,6 +190,7 @@ func (l *simulatedLookup) buildAnswer(received reply) lookup.Answered {
 		answer.Availability, answer.IsComplete = wire.AvailabilityHeld, true
 	} else {
 		answer.Contacts, answer.ReferralKind = l.snapshot.listReferrals(received.sender, needed.position, int(request.ReferralCount))
+		answer.RoundTrips = listRoundTrips(answer.Contacts)
 	}
 	return answer
 }

@@ -20,6 +20,8 @@ const (
 	tableSampleCount = 200
 	// learnedContactCount is the capacity of a routing.ContactCache.
 	learnedContactCount = routing.ContactsPerPrefix << routing.CachePrefixBits
+	// warmReferrerCount nodes have answered a warm client, and are its near peers.
+	warmReferrerCount = 4
 	// crowdReferralCount contacts fit the first reply to a new client, beside a proof.
 	crowdReferralCount = 24
 )
@@ -77,26 +79,36 @@ func (m *mesh) buildTable(self *node) *routing.Table {
 type snapshot struct {
 	*mesh
 	tables map[*node]*routing.Table
-	// clients holds the contact caches of "new" clients, which know only the bootnodes, and of "warm" ones.
-	clients map[string][]*routing.ContactCache
+	// clients holds "new" clients, which know only the bootnodes, and of "warm" ones.
+	clients map[string][]simulatedClient
+}
+
+type simulatedClient struct {
+	contacts *routing.ContactCache
+	// referrers have answered its earlier fetches.
+	referrers []*node
 }
 
 func (m *mesh) takeSnapshot() *snapshot {
-	s := &snapshot{mesh: m, tables: make(map[*node]*routing.Table), clients: make(map[string][]*routing.ContactCache)}
+	s := &snapshot{mesh: m, tables: make(map[*node]*routing.Table), clients: make(map[string][]simulatedClient)}
 	var contacts []wire.Contact
 	for _, n := range m.nodes {
 		if n.isLive(max(m.now-contactAge, 0)) {
 			contacts = append(contacts, n.Contact)
 		}
 	}
-	addClient := func(name string, contactCount int) {
+	addClient := func(name string, contactCount, referrerCount int) {
 		known := slices.Clone(sampleValues(m.random, contacts, contactCount))
 		routing.SortByDistance(known, 0)
-		s.clients[name] = append(s.clients[name], routing.NewContactCache(known))
+		added := simulatedClient{contacts: routing.NewContactCache(known)}
+		for _, referrer := range sampleValues(m.random, contacts, referrerCount) {
+			added.referrers = append(added.referrers, m.nodes.findNode(referrer))
+		}
+		s.clients[name] = append(s.clients[name], added)
 	}
 	for range clientCount {
-		addClient("new", m.BootnodeCount)
-		addClient("warm", m.BootnodeCount+learnedContactCount)
+		addClient("new", m.BootnodeCount, 0)
+		addClient("warm", m.BootnodeCount+learnedContactCount, warmReferrerCount)
 	}
 	return s
 }
