@@ -33,9 +33,10 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		l.actions = append(l.actions, Fail{Err: err, Proof: query})
 		return
 	}
+	hasResolved := isProven && l.resolution == nil && !wasByHash
 	if isProven && l.resolution == nil {
 		l.adoptResolution(evidence, query.peer)
-		if !wasByHash && !answer.IsComplete && !l.startsWithSlot(answer.Contacts) {
+		if hasResolved && !answer.IsComplete && !l.startsWithSlot(answer.Contacts) {
 			answer.Contacts = l.improveReferral(answer.Contacts, answer.Position)
 		}
 	}
@@ -46,11 +47,20 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		query.peer.wave = 0 // It did not know the hash, so it may still hold the block.
 		return
 	}
-	l.classifyPeer(now, answer, isProven && answer.IsComplete)
+	l.classifyPeer(now, answer, isProven && answer.IsComplete, !hasResolved && l.expectsBetterAnswer(answer))
+}
+
+// expectsBetterAnswer reports whether an owner or one of its neighbors may answer the same wave just after answer,
+// which names only a route. Across regions, such a peer is probably far.
+func (l *Lookup) expectsBetterAnswer(answer Answered) bool {
+	isPending := func(other *Query) bool { return !other.isAnswered && other.peer.wave == answer.Query.peer.wave }
+	return answer.ReferralKind == wire.ReferralRoute && !l.config.Memory.hasRegions() &&
+		slices.ContainsFunc(l.queries, isPending)
 }
 
 // classifyPeer acts on the availability in an answer. isUsable is true if its evidence can verify a payload.
-func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
+// isProvisional is that of search.addReferral.
+func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable, isProvisional bool) {
 	query := answer.Query
 	if answer.ReferralKind == wire.ReferralCrowd && !l.hasCrowdTokens {
 		l.hasCrowdTokens = true
@@ -71,7 +81,7 @@ func (l *Lookup) classifyPeer(now time.Time, answer Answered, isUsable bool) {
 	// A key beyond the checkpoint needs only witnesses, and those are already asked.
 	isBeyond := answer.Evidence.Checkpoint != nil && l.verdict.isBeyond(l.config.Memory.GetNewestCheckpoint())
 	if l.needsHolder() && !isBeyond {
-		l.askPeers(now, l.search.addReferral(query.peer, answer.Contacts, answer.ReferralKind, now, ComputeGatherDelay(answer.RoundTrip)), l.getCause())
+		l.askPeers(now, l.search.addReferral(now, answer, isProvisional), l.getCause())
 	} else {
 		l.search.addContacts(query.peer, answer.Contacts, answer.ReferralKind)
 	}

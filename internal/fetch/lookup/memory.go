@@ -37,6 +37,8 @@ type Memory struct {
 	// roundTrip is smoothed over all peers. nearRoundTrip follows the shortest ones, and is 0 until a peer has answered.
 	roundTrip, nearRoundTrip time.Duration
 	nearPeers                map[uint8]NearPeer
+	// isSingleRegion is true if the latest full referral has named no far peers.
+	isSingleRegion bool
 	// nearCandidates may be far nearer than nearPeers. candidateCount have been asked since candidateTime.
 	nearCandidates []wire.Contact
 	candidateCount int

@@ -18,6 +18,8 @@ const (
 	equidistantCount = 2
 	// maxCandidateCount requests in a slotListLifetime look for a nearer region. A slow access network wastes them.
 	maxCandidateCount = 2 * equidistantCount
+	// maxOutlierCount contacts of a referral may seem far because the referrer has not measured them well.
+	maxOutlierCount = 1
 )
 
 // NearPeer is a node that is about as near as the nearest one. Unless it has answered, only a near referrer says so.
@@ -51,6 +53,9 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 		m.nearCandidates = nil
 	}
 	m.roundTrip += (sample - m.roundTrip) / 8
+	if len(answer.RoundTrips) >= shortListLength {
+		m.isSingleRegion = countFarContacts(answer) <= maxOutlierCount
+	}
 	wasNear := m.isNearPeer(peer)
 	if wasNear || len(m.nearPeers) == 0 {
 		m.nearRoundTrip += routing.NearMargin / 8 // The client's own link may have become slower.
@@ -80,6 +85,24 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 			m.addNearPeer(newNearPeer(now, named.Contact, false, named.Start))
 		}
 	}
+}
+
+// countFarContacts counts the contacts of answer that are in another region than its nearest one.
+func countFarContacts(answer Answered) (count int) {
+	nearLimit := slices.Min(answer.RoundTrips) + routing.NearMargin
+	for _, roundTrip := range answer.RoundTrips {
+		if roundTrip > nearLimit {
+			count++
+		}
+	}
+	return count
+}
+
+// hasRegions reports whether some holders may be much nearer than others.
+func (m *Memory) hasRegions() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.isSingleRegion
 }
 
 // isNearPeer requires m.mutex.

@@ -110,6 +110,7 @@ func (s *search) addPath(seeds []wire.Contact) *path {
 // it. Peers can be asked again, and those already asked share the weight of one seed.
 func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 	s.paths, s.followed, s.queryCount, s.followedCount = nil, nil, 0, 0
+	s.referralWave = 0 // A wave toward the tile does not make the referral of resolver a late one.
 	s.addPath(seeds)
 	previous := newChildPath(s.paths[0], wire.ReferralRoute)
 	for _, known := range s.candidates {
@@ -172,11 +173,12 @@ func (s *search) takeRetries(contacts []wire.Contact) (wave []*candidate) {
 	return wave
 }
 
-// addReferral adds the contacts that referrer returned. The first referral of
-// a wave brings the next wave forward. A later one that shares no asked peer
-// with the others is a disjoint path, and its best peer is returned to be asked now.
-func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind wire.ReferralKind, now time.Time, gatherDelay time.Duration) []*candidate {
-	added := s.addContacts(referrer, contacts, kind)
+// addReferral adds the contacts of answer. The first referral of a wave brings the next wave forward, or nearly so if
+// it isProvisional. A later one that shares no asked peer with the others is a disjoint path, and its best peer is
+// returned to be asked now.
+func (s *search) addReferral(now time.Time, answer Answered, isProvisional bool) []*candidate {
+	referrer := answer.Query.peer
+	added := s.addContacts(referrer, answer.Contacts, answer.ReferralKind)
 	hasPending := slices.ContainsFunc(added.candidates, func(c *candidate) bool { return c.isPending })
 	isFollowed := added.class != classRedirect && !referrer.isBusy
 	if referrer.wave < s.referralWave {
@@ -186,13 +188,13 @@ func (s *search) addReferral(referrer *candidate, contacts []wire.Contact, kind 
 		return s.takeFromPath(added, nil)
 	}
 	// A listed peer that was asked in the same wave is probably about to answer.
-	if hasPending {
-		now = now.Add(gatherDelay)
+	if hasPending || isProvisional {
+		now = now.Add(ComputeGatherDelay(answer.RoundTrip))
 	}
 	if s.hasUnasked() && now.Before(s.nextWaveTime) && (s.followedCount < freeReferralCount && !referrer.isBusy || !s.isOverloaded() && s.allowance.HasTokens()) {
 		s.nextWaveTime, s.isFollowingReferral = now, true
 	}
-	if s.isFollowingReferral && isFollowed {
+	if s.isFollowingReferral && isFollowed && (s.followed == nil || added.class < s.followed.class) {
 		s.followed = added
 	}
 	return nil

@@ -34,10 +34,25 @@ func (l *Lookup) selectSeeds() []wire.Contact {
 	if l.config.Purpose != wire.PurposeInteractive || l.question == CheckpointKey {
 		return seeds
 	}
+	// In one region, near peers would only displace the contacts that may hold the record or its tile.
+	if !l.config.Memory.hasRegions() && !l.isResolvedByAnyNode() {
+		return seeds
+	}
 	for index, near := range l.config.Memory.selectNearPeers(l.config.ReadWallClock(), l.computeTarget(l.question), len(nearSeedIndexes)) {
 		seeds = slices.Insert(seeds, min(len(seeds), nearSeedIndexes[index]), near)
 	}
 	return seeds
+}
+
+// isResolvedByAnyNode reports whether the question is by a number whose hash every node knows.
+func (l *Lookup) isResolvedByAnyNode() bool {
+	number, isByNumber := l.question.Reference.Number()
+	return isByNumber && l.question.Kind != content.KindTile && !l.needsTile(number)
+}
+
+func (l *Lookup) needsTile(number uint64) bool {
+	blockCount := l.estimateBlockCount()
+	return number < blockCount && blockCount-number > recentBlockCount
 }
 
 // planQuorumWave sets the width of the first wave, and returns seeds with its random peers in their positions.
@@ -106,10 +121,10 @@ func (l *Lookup) computeTarget(key content.Key) uint64 {
 		return content.BlockID(hash).Position()
 	}
 	number, _ := key.Reference.Number()
-	switch blockCount := l.estimateBlockCount(); {
+	switch {
 	case key.Kind == content.KindTile:
 		return content.TileID(number).Position()
-	case number < blockCount && blockCount-number > recentBlockCount:
+	case l.needsTile(number):
 		return content.TileID(number / commitment.TileSize).Position()
 	default:
 		return content.NumberID(number).Position()
@@ -127,7 +142,11 @@ func (l *Lookup) estimateBlockCount() uint64 {
 // are closer to target than most of it. A node that resolves a number may know
 // fewer peers near the block than the client does.
 func (l *Lookup) improveReferral(referral []wire.Contact, target uint64) []wire.Contact {
-	const maxAddedCount, maxCloserCount = 2, 2
+	const maxCloserCount = 2
+	maxAddedCount := hashClosestCount
+	if l.config.Memory.hasRegions() {
+		maxAddedCount-- // Half of the wave remains for the near holders that the referral starts with.
+	}
 	added := slices.DeleteFunc(l.config.Directory.FindClosest(target, maxAddedCount), func(own wire.Contact) bool {
 		closerCount := 0
 		for _, referred := range referral {
