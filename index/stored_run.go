@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
 
@@ -106,3 +107,15 @@ func computeDepth(entryCount, meanCount uint64) (depth int) {
 
 // maxMeanDepth keeps the first request for a fingerprint within that fingerprint. No ledger reaches it.
 const maxMeanDepth = 40
+
+// CountFirstPages returns the number of pages that NewBucketRequest can name in the run of root. It is a power of 2.
+// The run has further pages only below busy addresses.
+func CountFirstPages(root *commitment.RunRoot) uint64 {
+	return 1 << computeDepth(root.EntryCount, meanPageWeight)
+}
+
+// GetFirstPage returns the prefix of one of those pages. pageIndex is below CountFirstPages.
+func GetFirstPage(root *commitment.RunRoot, pageIndex uint64) Prefix {
+	depth := computeDepth(root.EntryCount, meanPageWeight)
+	return NewPrefix(binary.BigEndian.AppendUint64(nil, pageIndex<<(64-depth)), depth)
+}

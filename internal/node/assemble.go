@@ -137,6 +137,7 @@ func (n *node) buildMaintenance() {
 		Archive: n.archive, Table: n.table, Prober: n.prober, Logger: n.logger,
 		GetIndex: n.shards.GetIndex, GetStatus: n.GetStatus, HasSpareCapacity: n.hasSpareCapacity, Fetch: n.fetchPiece,
 	})
+	n.pages = n.buildPages()
 	n.migrator = migration.New(n.archive, n.logger)
 	n.auditor = &tiles.Auditor{Node: parts}
 }

@@ -113,6 +113,12 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.startTask(h.reads, request, func() { h.handleGet(request, message) })
 	case *wire.GetHeaders:
 		h.startTask(h.reads, request, func() { h.server.ServeHeaders(request, message) })
+	case *wire.GetBucket:
+		h.startTask(h.reads, request, func() { request.Reply(h.pages.AnswerGetBucket(message)) })
+	case *wire.ListRuns:
+		h.startTask(h.reads, request, func() { h.pages.ServeListRuns(request, message) })
+	case *wire.PageInventory:
+		request.Reply(h.pages.AnswerInventory(message))
 	default:
 		h.handleValidated(request)
 	}
@@ -132,7 +138,7 @@ func isVote(message wire.Request) bool {
 // node, so that flooding it with reads cannot get it banned.
 func isSheddable(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.Get, *wire.GetLease, *wire.GetRotations, *wire.FindNodes:
+	case *wire.Get, *wire.GetLease, *wire.GetRotations, *wire.FindNodes, *wire.GetBucket, *wire.ListRuns:
 		return true
 	default:
 		return false
@@ -163,6 +169,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 		h.startTask(h.peerWatches, request, func() { h.recent.Slots.ServeWatch(h.ctx, request, message) })
 	case *wire.ExchangeRoots:
 		h.startTask(h.peerWatches, request, func() { h.recent.Runs.ServeExchange(h.ctx, request, message) })
+	case *wire.OfferRun:
+		h.startTask(h.peerWatches, request, func() { h.pages.ServeOfferRun(h.ctx, request, message) })
 	case *wire.Challenge:
 		h.startTask(h.challenges, request, func() { request.Reply(h.receiver.AnswerChallenge(message, request.From)) })
 	case *wire.CompareRanges:
@@ -236,6 +244,8 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 		}
 	case *wire.GetState:
 		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)), h.archive.Keeper.BuildReply(message, true))
+	case *wire.OfferPages:
+		h.receivePages(ctx, message, stream)
 	case *wire.OfferLease:
 		if err := h.archive.Keeper.AdoptLease(message.Encoded); err != nil {
 			h.penalties.rejectSender(stream.RemoteAddress(), err)

@@ -25,6 +25,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node/heads"
 	"github.com/nuvola-mesh/nuvola/internal/node/migration"
 	"github.com/nuvola-mesh/nuvola/internal/node/nearcopy"
+	"github.com/nuvola-mesh/nuvola/internal/node/pages"
 	"github.com/nuvola-mesh/nuvola/internal/node/repair"
 	"github.com/nuvola-mesh/nuvola/internal/node/scrub"
 	"github.com/nuvola-mesh/nuvola/internal/node/serving"
@@ -123,6 +124,7 @@ type node struct {
 	tileFollower    *tiles.Follower
 	auditor         *tiles.Auditor
 	nearCopies      *nearcopy.Keeper
+	pages           *pages.Keeper
 	migrator        *migration.Migrator
 	gateway         *gateway.Gateway
 	headFeed        *heads.Feed
@@ -151,6 +153,7 @@ func Run(ctx context.Context, config Config) error {
 			n.tasks.Go(func() { n.uplink.MeasureCapacity(n.ctx) })
 			n.tasks.Go(func() { n.controller.Run(n.ctx) })
 			n.tasks.Go(func() { n.nearCopies.Run(n.ctx) })
+			n.tasks.Go(func() { n.pages.Run(n.ctx) })
 			n.tasks.Go(func() { n.auditor.Run(n.ctx) })
 			n.tasks.Go(func() { scrub.Run(n.ctx, n.archive.Store, n.logger) })
 			n.tasks.Go(func() { n.reachability.Run(n.ctx) })

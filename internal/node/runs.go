@@ -30,4 +30,12 @@ func (n *node) addRunMetrics(
 	addCounter("nuvola_index_run_nanoseconds_total", "Time spent computing runs.", keeper.BuildNanoseconds.Load)
 	addCounter("nuvola_index_mismatches_total", "Computed runs whose root differs from the signed one.",
 		keeper.MismatchCount.Load)
+	addGauge("nuvola_index_stored_blocks", "Blocks in the saved runs whose roots the node has.",
+		func() float64 { return float64(n.pages.CountCoveredBlocks()) })
+	addGauge("nuvola_index_pages", "Pages of stored runs that the node holds.",
+		func() float64 { return float64(n.pages.CountPages()) })
+	addGauge("nuvola_index_page_bytes", "Disk space of those pages, and of the roots.",
+		func() float64 { return float64(n.archive.GetPageUsage().Bytes) })
+	addCounter("nuvola_index_page_buckets_total", "Buckets proven from pages.", n.pages.ServedCount.Load)
+	addCounter("nuvola_index_sent_pages_total", "Pages sent for repair.", n.pages.SentCount.Load)
 }

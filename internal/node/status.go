@@ -47,6 +47,7 @@ func (n *node) GetStatus() wire.Status {
 		KeySign:          n.self.GetKeySign(),
 		Reachability:     n.reachability.GetReachability(),
 		CutOffUptime:     n.getCutOffUptime(),
+		PageEpoch:        n.pages.GetEpoch(),
 	}
 }
 

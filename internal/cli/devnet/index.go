@@ -10,7 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/publish/bridge"
 )
 
-// waitUntilIndexed waits until the signers have signed the runs of the recent blocks. The devnet works without them,
+// waitUntilIndexed waits for the runs of the recent blocks, and for the stored runs. The devnet works without them,
 // so a stall only ends the wait.
 func (g *group) waitUntilIndexed(ctx context.Context, manifest *Manifest) error {
 	if g.network.TransactionIndex == nil {
@@ -22,21 +22,22 @@ func (g *group) waitUntilIndexed(ctx context.Context, manifest *Manifest) error 
 	for progressTime := time.Now(); time.Since(progressTime) < blockedTimeout; {
 		var status bridge.Status
 		if FetchStatus(ctx, bridgeProcess.StatusURL(), &status) == nil && status.CheckpointTime > 0 {
-			if status.UnindexedCount == 0 {
+			remainingCount := status.UnindexedCount + status.UnstoredCount
+			if remainingCount == 0 {
 				return nil
 			}
-			if status.UnindexedCount < lowestCount {
-				lowestCount = status.UnindexedCount
+			if remainingCount < lowestCount {
+				lowestCount = remainingCount
 				progressTime = time.Now()
 			}
 			reporter.Do(
-				func() { fmt.Fprintf(g.Options.Progress, "indexing: %d blocks remain\n", status.UnindexedCount) },
+				func() { fmt.Fprintf(g.Options.Progress, "indexing: %d blocks remain\n", remainingCount) },
 			)
 		}
 		if !timing.Sleep(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}
-	fmt.Fprintf(g.Options.Progress, "warning: the transaction index is incomplete; see %s\n", bridgeProcess.LogFile)
+	fmt.Fprintf(g.Options.Progress, "warning: the transaction index is not complete yet; see %s\n", bridgeProcess.LogFile)
 	return nil
 }

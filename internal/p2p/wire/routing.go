@@ -88,6 +88,8 @@ type Status struct {
 	CutOffUptime uint32 `rlp:"optional"`
 	// Reachability decides whether the node belongs in routing tables.
 	Reachability Reachability `rlp:"optional"`
+	// PageEpoch changes whenever the node may have lost a page of the transaction index. It is 0 if it knows no pages.
+	PageEpoch uint32 `rlp:"optional"`
 }
 
 // IsDraining reports whether the node is leaving and has given up its whole radius.

@@ -3,7 +3,7 @@ package wire
 // This file makes Ping and Pong directMessages. They are most of what nodes send each other.
 
 // maxStatusSize bounds a Status with its headers.
-const maxStatusSize = 137
+const maxStatusSize = 142
 
 func (m *Ping) estimateSize() int {
 	return MaxContactSize + maxStatusSize + 3*maxScalarSize + len(m.Failures)
@@ -108,6 +108,7 @@ func appendStatus(buffer []byte, s *Status) []byte {
 	optional := []uint64{
 		s.NearRadius, s.OldestNeededTile, uint64(s.LossEpoch), uint64(s.KnownNodeCount), uint64(s.KeySign), uint64(s.SizeState),
 		keepsHeaders, uint64(s.SlotStart), uint64(s.LeaseVersion), uint64(s.CutOffUptime), uint64(s.Reachability),
+		uint64(s.PageEpoch),
 	}
 	for len(optional) > 0 && optional[len(optional)-1] == 0 {
 		optional = optional[:len(optional)-1]
@@ -137,6 +138,7 @@ func (r *fieldReader) readStatus() (s Status) {
 	readOptionalInteger(&list, &s.LeaseVersion)
 	readOptionalInteger(&list, &s.CutOffUptime)
 	readOptionalInteger(&list, &s.Reachability)
+	readOptionalInteger(&list, &s.PageEpoch)
 	r.recordError(list.err)
 	return s
 }

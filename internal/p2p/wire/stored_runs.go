@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
 )
@@ -108,3 +109,11 @@ func (m *BucketReply) checkLimits() error {
 }
 
 func (m *Runs) checkLimits() error { return checkCount("root", len(m.Encoded), MaxRootReplyCount) }
+
+// ComputeRunProgress returns the Runs.Progress of roots, which do not overlap.
+func ComputeRunProgress(roots []*commitment.RunRoot) (progress uint64) {
+	for _, root := range roots {
+		progress += uint64(root.Level) << root.Level
+	}
+	return progress
+}

@@ -40,12 +40,14 @@ func listStructPaths(value reflect.Value, encoded any, path []int) (paths [][]in
 }
 
 func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
-	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1, SizeState: 2, SlotStart: 1, LeaseVersion: 1, CutOffUptime: 1, Reachability: 1}
+	contacts, status := []Contact{testContact, testContact}, Status{KeySign: 1, SizeState: 2, SlotStart: 1, LeaseVersion: 1, CutOffUptime: 1, Reachability: 1, PageEpoch: 1}
 	for _, message := range []any{
 		&Ping{Sender: &testContact, Status: status, Failures: []byte{1, 2}}, &Ping{Status: status, Failures: []byte{1, 2}},
 		&Pong{Status: status, SessionKey: [32]byte{1}, Report: new(NodeReport)}, &DialBack{Sender: testContact}, &DialBackResult{Source: Address{testContact.Address}}, new(WatchHead), &FindNodes{Count: 3},
 		&Nodes{Status: status, Contacts: contacts}, new(GetRotations), new(Rotations), new(GetLease), new(OfferLease), new(LeaseReply), &GetState{LeaseVersion: 1, BaseRoot: ledger.Hash{1}}, &State{Lease: []byte{1, 2}, Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), &GetRange{BurstLength: 1, BurstMicroseconds: 1, ItemIndex: 1},
+		&GetBucket{Prefix: []byte{0}}, &BucketReply{Contacts: contacts}, new(ListRuns), new(Runs), new(OfferRun),
+		new(PageInventory), new(OfferPages), new(HeldPages),
 		&CompareRanges{Ranges: make([]RangeSummary, 1)}, &RangeResults{Status: status},
 		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},

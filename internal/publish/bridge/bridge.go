@@ -90,6 +90,8 @@ type bridge struct {
 	membership  observable[membership]
 	neededTiles *neededTiles
 	runSchedule runSchedule
+	// runPublisher is nil without stored runs.
+	runPublisher *runPublisher
 	// prunedExtent is set once the follower has stopped, because the source lacks old blocks.
 	prunedExtent observable[chain.Extent]
 	// isSuperseded is set when a node claims a newer state than the tracker's.
@@ -183,6 +185,7 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 	}
 	b.collector = signer.NewCollector(b.signers, signerURLs, b.follower)
 	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
+	b.runPublisher = b.newRunPublisher(directory)
 	b.metrics = newMetrics(b.getStatus, traffic)
 	return b, nil
 }
@@ -210,7 +213,7 @@ func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	for _, runStage := range []func(context.Context) error{
 		b.followSource, b.followMeshTiles, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
-		b.feedLive, b.feedBackfill, b.feedUnsaved, b.feedNeededTiles, b.publishRunRoots,
+		b.feedLive, b.feedBackfill, b.feedUnsaved, b.feedNeededTiles, b.publishRunRoots, b.publishStoredRuns,
 		b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
 	} {
 		group.Go(func() error {

@@ -92,7 +92,7 @@ func (b *bridge) collectRunRoots(ctx context.Context, minDepth, endDepth uint64,
 			waitForChange(ctx, changed, time.Until(timing.GetEarlier(dueTime, time.Now().Add(renewalInterval))))
 			continue
 		}
-		root, err := b.collector.CollectRunRoot(ctx, target.number, target.hash)
+		root, err := b.collector.CollectRunRoot(ctx, index.RunID{FirstNumber: target.number}, target.hash)
 		b.runSchedule.recordResult(*target, root, time.Now())
 		if err == nil {
 			deliver(root)

@@ -47,6 +47,8 @@ type Status struct {
 	InFlightCount int
 	// UnindexedCount is the recent blocks whose runs the signers have yet to sign.
 	UnindexedCount int `json:",omitzero"`
+	// UnstoredCount is the final blocks whose stored runs are complete, and have yet to be saved.
+	UnstoredCount int `json:",omitzero"`
 	// NodeCount is the number of nodes on the bridge's list.
 	NodeCount int
 	// ReachedNodeCount of KnownNodeCount nodes answered after the latest crawl. Both are estimates without crowds.
@@ -67,6 +69,7 @@ func (b *bridge) getStatus() Status {
 	status.Lease = signer.NewLeaseStatus(b.signers.GetPolicy().Lease, time.Now())
 	status.IsPartial = b.Part.Count > 0 || len(b.ranges) > 0
 	status.UnindexedCount = b.countUnsignedRuns()
+	status.UnstoredCount = b.runPublisher.countUnsavedBlocks()
 	current, isCrawled := b.membership.getValue()
 	status.NodeCount, status.ReachedNodeCount, status.KnownNodeCount = len(current.nodes), current.poll.CountReached(), current.rule.knownCount
 	switch blockedState, _ := b.blockedState.getValue(); {

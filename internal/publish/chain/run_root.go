@@ -4,11 +4,13 @@ import (
 	"fmt"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/index"
 )
 
-// DescribeBlockRun returns the unsigned root of the run of block number, without its TrieRoot.
-// The error matches ErrUnknownBlock if snapshot lacks the block.
-func (f *Follower) DescribeBlockRun(snapshot *Snapshot, number uint64) (*commitment.RunRoot, error) {
+// DescribeRun returns the unsigned root of run, without its TrieRoot and EntryCount.
+// The error matches ErrUnknownBlock if snapshot lacks the run's last block.
+func (f *Follower) DescribeRun(snapshot *Snapshot, run index.RunID) (*commitment.RunRoot, error) {
+	number := run.GetEndNumber() - 1
 	if blockCount := snapshot.Extent().BlockCount; number >= blockCount {
 		return nil, fmt.Errorf("block %d of a chain with %d blocks: %w", number, blockCount, ErrUnknownBlock)
 	}
@@ -17,9 +19,11 @@ func (f *Follower) DescribeBlockRun(snapshot *Snapshot, number uint64) (*commitm
 	if err != nil {
 		return nil, err
 	}
-	root := &commitment.RunRoot{FirstNumber: number, LastHash: hashes[len(hashes)-1]}
-	if number > 0 {
-		root.ParentHash = hashes[len(hashes)-2]
+	root := &commitment.RunRoot{Level: run.Level, FirstNumber: run.FirstNumber, LastHash: hashes[len(hashes)-1]}
+	if run.FirstNumber > 0 {
+		if root.ParentHash, err = f.readHash(snapshot, run.FirstNumber-1); err != nil {
+			return nil, err
+		}
 	}
 	if number >= commitment.RunStride {
 		root.StrideHash = hashes[0]

@@ -62,5 +62,7 @@ type Status struct {
 	// SignedSize is the largest final tree that the signer has signed.
 	SignedSize uint64      `json:"signed_size"`
 	Lease      LeaseStatus `json:"lease,omitzero"`
+	// PendingRunCount is the stored runs of the transaction index that the signer has yet to build.
+	PendingRunCount int64 `json:"pending_run_count,omitzero"`
 	chain.Extent
 }

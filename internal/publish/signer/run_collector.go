@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/index"
 )
 
 // ErrRunUnsigned reports that no root of a run got enough signatures.
@@ -21,25 +22,26 @@ type runAnswer struct {
 	err       error
 }
 
-// CollectRunRoot asks all signers for the root of the run of one block, and returns the first that a threshold has
-// signed. It needs no follower.
+// CollectRunRoot asks all signers for the root of run, whose last block has hash, and returns the first that a
+// threshold has signed. It needs no follower.
 func (c *Collector) CollectRunRoot(
 	ctx context.Context,
-	number uint64,
+	run index.RunID,
 	hash commitment.Hash,
 ) (*commitment.RunRoot, error) {
 	policy := c.signers.GetPolicy()
-	set, err := policy.SelectRunSigners(number)
+	set, err := policy.SelectRunSigners(run.GetEndNumber() - 1)
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, runTimeout)
 	defer cancel()
 	signerURLs := ListURLs(policy, c.configuredURLs)
+	requested := &commitment.RunRoot{Level: run.Level, FirstNumber: run.FirstNumber, LastHash: hash}
 	answers := make(chan runAnswer, len(signerURLs))
 	for _, signerURL := range signerURLs {
 		go func() {
-			root, err := c.requestRunRoot(ctx, signerURL, &commitment.RunRoot{FirstNumber: number, LastHash: hash})
+			root, err := c.requestRunRoot(ctx, signerURL, requested)
 			if err == nil {
 				err = policy.VerifyRunSignatures(root)
 			}
@@ -67,7 +69,7 @@ func (c *Collector) CollectRunRoot(
 		signaturesByBody[body] = signatures
 		outcomes = append(outcomes, fmt.Sprintf("%s: signed %v", answer.signerURL, root.TrieRoot))
 	}
-	return nil, fmt.Errorf("%w of block %d (%s)", ErrRunUnsigned, number, strings.Join(outcomes, "; "))
+	return nil, fmt.Errorf("%w of blocks %v (%s)", ErrRunUnsigned, run, strings.Join(outcomes, "; "))
 }
 
 // requestRunRoot returns a root of the requested run with one signature, which it has not verified.

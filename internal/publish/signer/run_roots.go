@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
+	"github.com/nuvola-mesh/nuvola/internal/publish/runfile"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
 )
@@ -31,6 +32,10 @@ const (
 	maxRunDepth = index.RecentBlockCount + 64
 	// trieRootCount covers maxRunDepth blocks and their reorganizations, so a signer computes each run once.
 	trieRootCount = 2 * maxRunDepth
+	// The entries of cachedBlockCount blocks wait for their stored run: 256, and about 100 until that is final.
+	// With maxCachedEntryCount each, which is more than a block of 1.1 MB has, they take 44 MB.
+	cachedBlockCount    = 384
+	maxCachedEntryCount = 8192
 	// runTimeout covers the read of a large block from a slow source.
 	runTimeout = 20 * time.Second
 )
@@ -43,6 +48,7 @@ type runIndexer struct {
 	setting   *network.TransactionIndex
 	source    source.Source
 	trieRoots *lru.Cache[ledger.Hash, ledger.Hash]
+	entries   *lru.Cache[ledger.Hash, []index.Entry]
 	// One run of a new block, and one of an older block, are computed at a time.
 	newTurn, oldTurn *semaphore.Weighted
 }
@@ -50,7 +56,9 @@ type runIndexer struct {
 func newRunIndexer(config Config) *runIndexer {
 	// New fails only if the size is not positive.
 	trieRoots, _ := lru.New[ledger.Hash, ledger.Hash](trieRootCount)
+	entries, _ := lru.New[ledger.Hash, []index.Entry](cachedBlockCount)
 	return &runIndexer{
+		entries:   entries,
 		setting:   config.Network.TransactionIndex,
 		source:    config.Source,
 		trieRoots: trieRoots,
@@ -79,24 +87,30 @@ func (x *runIndexer) computeTrieRoot(
 		return trieRoot, nil
 	}
 	// The result is cached even if the caller leaves, so that nobody can make the signer repeat a read.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), runTimeout)
-	defer cancel()
-	block, err := x.source.ReadBlock(ctx, number)
-	if err != nil {
-		return ledger.Hash{}, err
-	}
-	if ledger.HashHeader(block.Header) != hash {
-		return ledger.Hash{}, fmt.Errorf("%w: the source has replaced block %d", errConflict, number)
-	}
-	if _, err := ledger.VerifySourceBlock(block); err != nil {
-		return ledger.Hash{}, err
-	}
-	run, err := index.BuildBlockRun(number, block)
+	run, err := x.buildRun(context.WithoutCancel(ctx), number, hash)
 	if err != nil {
 		return ledger.Hash{}, err
 	}
 	x.trieRoots.Add(hash, run.GetRoot())
+	if run.CountEntries() <= maxCachedEntryCount {
+		entries, _ := run.ReadEntries(index.Prefix{}) // A run in memory has no read errors.
+		x.entries.Add(hash, entries)
+	}
 	return run.GetRoot(), nil
+}
+
+// buildRun reads and verifies the block with number and hash.
+func (x *runIndexer) buildRun(ctx context.Context, number uint64, hash ledger.Hash) (*index.Run, error) {
+	ctx, cancel := context.WithTimeout(ctx, runTimeout)
+	defer cancel()
+	block, err := x.source.ReadBlock(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	if ledger.HashHeader(block.Header) != hash {
+		return nil, fmt.Errorf("%w: the source has replaced block %d", errConflict, number)
+	}
+	return runfile.BuildSourceRun(number, block)
 }
 
 func (s *service) serveRunRoot(writer http.ResponseWriter, request *http.Request) {
@@ -106,6 +120,8 @@ func (s *service) serveRunRoot(writer http.ResponseWriter, request *http.Request
 	case err == nil:
 		writer.Header().Set("Content-Type", binaryContentType)
 		_, _ = writer.Write(root.Encode())
+	case errors.Is(err, errNotBuilt):
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
 	case errors.Is(err, errNotIndexed):
 		http.Error(writer, err.Error(), http.StatusNotFound)
 	case statusCode != http.StatusInternalServerError:
@@ -128,38 +144,46 @@ func (s *service) signRunRequest(request *http.Request) (*commitment.RunRoot, er
 	if err != nil {
 		return nil, err
 	}
-	number := requested.FirstNumber
-	if requested.Level != 0 || !s.indexer.setting.Covers(number) {
-		return nil, fmt.Errorf("%w of level %d from block %d: see transaction_index in its network file",
-			errNotIndexed, requested.Level, number)
-	}
-	root, depth, err := s.waitForRunBlock(request.Context(), number, requested.LastHash)
-	if err != nil {
-		return nil, err
-	}
-	if depth >= maxRunDepth {
-		return nil, fmt.Errorf(
-			"%w: block %d has %d descendants, limit is %d",
-			errNotIndexed,
-			number,
-			depth,
-			maxRunDepth,
-		)
-	}
 	policy := s.signers.GetPolicy()
-	set, err := policy.SelectRunSigners(number)
+	set, err := policy.SelectRunSigners(requested.GetLastNumber())
 	signerIndex, isMember := set.FindKey(s.publicKey)
 	if err != nil || !isMember {
-		return nil, fmt.Errorf("%w for block %d", errNotMember, number)
+		return nil, fmt.Errorf("%w for block %d", errNotMember, requested.GetLastNumber())
 	}
-	if root.TrieRoot, err = s.indexer.computeTrieRoot(request.Context(), number, root.LastHash, depth); err != nil {
-		return nil, fmt.Errorf("block %d: %w", number, err)
+	run := index.GetRunID(requested)
+	var root *commitment.RunRoot
+	switch {
+	case run.Level == 0 && s.indexer.setting.Covers(run.FirstNumber):
+		root, err = s.computeBlockRoot(request.Context(), run.FirstNumber, requested.LastHash)
+	case run.IsStored() && s.indexer.setting.Covers(run.FirstNumber+1<<index.MinStoredLevel-1):
+		root, err = s.readStoredRoot(run, requested.LastHash)
+	default:
+		err = fmt.Errorf("%w of level %d from block %d: see transaction_index in its network file",
+			errNotIndexed, run.Level, run.FirstNumber)
+	}
+	if err != nil {
+		return nil, err
 	}
 	root.Signatures = []commitment.Signature{root.Sign(policy.ComputeSigningID(), signerIndex, s.key)}
 	return root, nil
 }
 
-// waitForRunBlock returns chain.Follower.DescribeBlockRun and the block's depth, once the signer's chain has hash at
+// computeBlockRoot returns the unsigned root of the run of one block.
+func (s *service) computeBlockRoot(ctx context.Context, number uint64, hash ledger.Hash) (*commitment.RunRoot, error) {
+	root, depth, err := s.waitForRunBlock(ctx, number, hash)
+	if err != nil {
+		return nil, err
+	}
+	if depth >= maxRunDepth {
+		return nil, fmt.Errorf("%w: block %d has %d descendants, limit is %d", errNotIndexed, number, depth, maxRunDepth)
+	}
+	if root.TrieRoot, err = s.indexer.computeTrieRoot(ctx, number, hash, depth); err != nil {
+		return nil, fmt.Errorf("block %d: %w", number, err)
+	}
+	return root, nil
+}
+
+// waitForRunBlock returns chain.Follower.DescribeRun and the block's depth, once the signer's chain has hash at
 // number, which it must within catchUpTimeout.
 func (s *service) waitForRunBlock(
 	ctx context.Context, number uint64, hash ledger.Hash,
@@ -170,7 +194,7 @@ func (s *service) waitForRunBlock(
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
 	snapshot, err := s.follower.WaitUntil(ctx, func(snapshot *chain.Snapshot) bool {
-		root, _ = s.follower.DescribeBlockRun(snapshot, number)
+		root, _ = s.follower.DescribeRun(snapshot, index.RunID{FirstNumber: number})
 		return root != nil && root.LastHash == hash
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/index/indextest"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
@@ -94,7 +95,7 @@ func TestRunRootNeedsAThresholdOfEqualRoots(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				collector := connectSigners(t, test.signers...)
 				origin := openIndexedLedger(t)
-				root, err := collector.CollectRunRoot(t.Context(), indexedNumber, readHash(t, origin, indexedNumber))
+				root, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: indexedNumber}, readHash(t, origin, indexedNumber))
 				if expectError(t, err, test.expected); err != nil {
 					return
 				}
@@ -118,11 +119,11 @@ func TestSignersReadOnlyRecentBlocksAndEachOnce(t *testing.T) {
 		collector := connectSigners(t, counting, counting, counting)
 		origin := openIndexedLedger(t)
 		for _, number := range []uint64{firstIndexedBlock - 1, firstIndexedBlock} {
-			_, err := collector.CollectRunRoot(t.Context(), number, readHash(t, origin, number))
+			_, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: number}, readHash(t, origin, number))
 			expectError(t, err, ErrRunUnsigned)
 		}
 		for range 2 {
-			_, err := collector.CollectRunRoot(t.Context(), indexedNumber, readHash(t, origin, indexedNumber))
+			_, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: indexedNumber}, readHash(t, origin, indexedNumber))
 			expectError(t, err, nil)
 		}
 		if readCount.Load() != 3 {
@@ -141,7 +142,7 @@ func TestSlowRunDelaysNoCheckpoint(t *testing.T) {
 		finished := make(chan struct{})
 		go func() {
 			defer close(finished)
-			_, _ = collector.CollectRunRoot(t.Context(), indexedNumber, hash) // Only its concurrency matters.
+			_, _ = collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: indexedNumber}, hash) // Only its concurrency matters.
 		}()
 		synctest.Wait()
 		startTime := time.Now()

@@ -20,6 +20,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/publish/chain"
+	"github.com/nuvola-mesh/nuvola/internal/publish/runfile"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -65,6 +66,9 @@ type service struct {
 	follower  *chain.Follower
 	disk      *diskProbe
 	indexer   *runIndexer
+	runFiles  *runfile.Builder
+	// pendingRunCount is Status.PendingRunCount.
+	pendingRunCount atomic.Int64
 
 	largeBodyTokens *semaphore.Weighted
 
@@ -136,6 +140,7 @@ func openService(config Config) (*service, error) {
 		return nil, err
 	}
 	s.signedSize.Store(s.signedAtStart.Size)
+	s.runFiles = runfile.NewBuilder(config.DataDirectory, s.follower.GetTile, s.readEntries)
 	return s, nil
 }
 
@@ -167,6 +172,7 @@ func (s *service) followSource(ctx context.Context) error {
 	group.Go(func() error { return s.follower.Run(groupContext) })
 	group.Go(func() error { return s.runStartupChecks(groupContext) })
 	group.Go(func() error { return s.runAnnouncements(groupContext) })
+	group.Go(func() error { return s.buildStoredRuns(groupContext) })
 	group.Go(func() error {
 		FollowLease(groupContext, s.signers, s.fetchMeshPolicy, s.now, s.logger)
 		return nil
@@ -187,5 +193,7 @@ func (s *service) getStatus() Status {
 		SignedSize: s.signedSize.Load(),
 		Lease:      NewLeaseStatus(policy.Lease, s.now()),
 		Extent:     snapshot.Extent(),
+
+		PendingRunCount: s.pendingRunCount.Load(),
 	}
 }

@@ -103,6 +103,9 @@ type budget struct {
 	// Near copies and their directory are used, but not reserved, because any write may delete them.
 	nearBytes, nearDirectoryBytes int64
 	isNearDisabled                bool
+	// pageBytes is the part of nearBytes that index pages take. removedPageCount of them have been deleted.
+	pageBytes        int64
+	removedPageCount uint64
 }
 
 func (b budget) computeUsedBytes() int64 {

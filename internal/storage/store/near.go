@@ -17,7 +17,7 @@ import (
 
 // Near copies are a cache in the space that records do not use. They have their own
 // directory and index, and count in no field of Usage but UsedBytes. Any other write
-// deletes as many as it needs, lowest tag first. Only their deletions are made durable.
+// deletes as many as it needs, lowest tag first, and then index pages. Only their deletions are made durable.
 const (
 	nearDirectoryName = "near-copies"
 	// Once records and near copies exceed nearMaxPercent of the record capacity, near copies are
@@ -47,7 +47,12 @@ func (b budget) computeNearCapacity(percent int64) int64 {
 func (s *Store) GetNearUsage() NearUsage {
 	s.stateMutex.RLock()
 	defer s.stateMutex.RUnlock()
-	return NearUsage{s.nearIndex.entryCount, s.budget.nearBytes, s.budget.computeNearCapacity(nearTargetPercent), s.nearIndex.getReach()}
+	return NearUsage{
+		Count:    s.nearIndex.entryCount,
+		Bytes:    s.budget.nearBytes - s.budget.pageBytes,
+		Capacity: max(0, s.budget.computeNearCapacity(nearTargetPercent)-s.budget.pageBytes),
+		Reach:    s.nearIndex.getReach(),
+	}
 }
 
 // HasNearCopy reports whether the store has a near copy of record id.
@@ -74,6 +79,11 @@ func (s *Store) GetNearCopy(id content.ID) ([]byte, error) {
 	if !s.HasNearCopy(id) {
 		return nil, ErrNotFound
 	}
+	return s.readCopy(id)
+}
+
+// readCopy reads a near copy or an index page, and deletes it if it is damaged.
+func (s *Store) readCopy(id content.ID) ([]byte, error) {
 	data, err := s.readFile(s.getNearPath(id), id)
 	if !isDamage(err) {
 		return data, err
@@ -91,14 +101,19 @@ func (s *Store) GetNearCopy(id content.ID) ([]byte, error) {
 func (s *Store) PutNearCopy(record Record) error {
 	s.lockWriter()
 	defer s.unlockWriter()
+	return s.putCopy(record, s.GetNearUsage().Capacity)
+}
+
+// putCopy stores a near copy or an index page that takes at most maxSize bytes. It requires writeLock.
+func (s *Store) putCopy(record Record, maxSize int64) error {
 	if err := s.admitRecord(record, true); err != nil {
 		return err
 	}
 	size := s.EstimateSize(len(record.Data))
-	if size > s.GetNearUsage().Capacity {
+	if size > maxSize {
 		return ErrFull
 	}
-	if s.HasNearCopy(record.ID) {
+	if s.HasNearCopy(record.ID) || s.HasIndexPage(record.ID) {
 		if err := s.removeNearCopies(record.ID); err != nil {
 			return err
 		}
@@ -133,7 +148,7 @@ func (s *Store) writeNearCopy(record Record, size int64) error {
 	measuredSize, _ := s.measureFile(path)
 	s.updateState(func() {
 		s.budget.nearBytes += max(0, measuredSize-size)
-		s.nearIndex.setEntry(indexEntry{id: record.ID, tag: record.Tag, size: uint32(max(size, measuredSize))})
+		s.addCopy(indexEntry{id: record.ID, tag: record.Tag, size: uint32(max(size, measuredSize))})
 	})
 	if err != nil {
 		return errors.Join(err, s.removeNearCopies(record.ID))
@@ -176,9 +191,7 @@ func (s *Store) removeNearCopies(ids ...content.ID) (err error) {
 	}
 	s.updateState(func() {
 		for _, id := range removed {
-			entry, _ := s.nearIndex.getEntry(id)
-			s.nearIndex.removeEntry(id)
-			s.budget.nearBytes -= int64(entry.size)
+			s.budget.nearBytes -= s.removeCopy(id)
 		}
 	})
 	return err
@@ -195,6 +208,7 @@ func (s *Store) releaseNearSpace(size int64) error {
 	}
 	excess, entries := max(shortfall, current.nearBytes+current.nearDirectoryBytes-current.computeNearCapacity(nearTargetPercent)), s.ListNearCopies()
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Compare(a.Tag, b.Tag) })
+	entries = append(entries, s.listPagesFarthestFirst()...)
 	ids, removalCount := make([]content.ID, len(entries)), 0
 	for index, entry := range entries {
 		if ids[index] = entry.ID; excess > 0 {
@@ -230,6 +244,7 @@ func (s *Store) disableNearCopiesAfter(result error) {
 // scanNearCopies indexes the near copies during Open, and returns those with a bad header or length.
 func (s *Store) scanNearCopies() (damaged []content.ID, err error) {
 	s.nearIndex.origin = s.nodeID.Position()
+	s.pageIndex.origin = s.nodeID.Position()
 	directory := s.getRootPath(nearDirectoryName)
 	info, err := s.fileSystem.Stat(directory)
 	if isMediaError(err) {
@@ -250,7 +265,7 @@ func (s *Store) scanNearCopies() (damaged []content.ID, err error) {
 			damaged = append(damaged, id)
 		}
 		size = max(size, s.blockSize.estimateAllocation(info.ApparentSize))
-		s.nearIndex.setEntry(indexEntry{id: id, tag: decoded.tag, size: uint32(size)})
+		s.addCopy(indexEntry{id: id, tag: decoded.tag, size: uint32(size)})
 		s.budget.nearBytes += size
 		return nil
 	})

@@ -10,7 +10,7 @@
 //	records/ID                  one record; ID is 64 lowercase hex digits
 //	records/pack-N              up to 32 records of at most 32 KiB, concatenated
 //	.nuvola-tmp-N               an unfinished write, in either directory
-//	near-copies/ID              one cached record, to which the durability below does not apply
+//	near-copies/ID              one cached record or index page, to which the durability below does not apply
 //
 // A pack may end with unverifiedMarker and the records that followed a damaged header
 // and have not verified yet. They are not in the index.
@@ -137,6 +137,7 @@ type Store struct {
 	stateMutex sync.RWMutex
 	catalog
 	nearIndex index
+	pageIndex index
 	breaker   writeBreaker
 }
 

@@ -1,0 +1,130 @@
+package pagesync
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/quicstream"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+)
+
+const (
+	// maxSurveyRoundCount rounds of 8 owners pass all candidates of a page.
+	maxSurveyRoundCount = MaxOwnerRank / 8
+	// maxConcurrentInventories small replies fit any link's queue.
+	maxConcurrentInventories = 32
+	// offerTimeout lets wire.MaxPageOfferCount pages cross a link of 100 kbit/s.
+	offerTimeout = 2 * time.Minute
+)
+
+// Placer does the I/O of a View. Concurrent calls must have distinct views and pages.
+type Placer struct {
+	Endpoint *transport.Endpoint
+	Streams  *quicstream.Streams
+	// Throttle, if set, blocks until further bytes may be sent.
+	Throttle            transport.Throttle
+	MaxConcurrentOffers int
+}
+
+// batchHandler returns a peer's answer for some pages.
+type batchHandler func(peer wire.Contact, batch []*Page) (reply *wire.HeldPages, err error)
+
+// SurveyOwners asks the owners of pages which of them they hold, unless that is known. It marks silent peers as down.
+func (p *Placer) SurveyOwners(ctx context.Context, view *View, pages []*Page) {
+	for _, page := range pages {
+		view.forgetOutdated(page)
+	}
+	askPeer := func(peer wire.Contact, batch []*Page) (*wire.HeldPages, error) {
+		request := new(wire.PageInventory)
+		for _, page := range batch {
+			request.Positions = append(request.Positions, page.ID.Position())
+		}
+		reply := new(wire.HeldPages)
+		return reply, p.Endpoint.Exchange(ctx, peer, request, reply)
+	}
+	for range maxSurveyRoundCount {
+		groups := view.groupByOwner(pages, stateUnknown)
+		if len(groups) == 0 || ctx.Err() != nil {
+			return
+		}
+		runBatches(groups, wire.MaxPageInventoryCount, maxConcurrentInventories, askPeer)
+	}
+}
+
+// SendPages sends pages to the owners that the latest survey has found to lack them. readPage is called concurrently,
+// and returns nil for a page that cannot be sent.
+func (p *Placer) SendPages(ctx context.Context, view *View, pages []*Page, readPage func(content.ID) []byte) {
+	offerBatch := func(peer wire.Contact, batch []*Page) (*wire.HeldPages, error) {
+		reply, err := p.OfferPages(ctx, peer, len(batch), func(pageIndex int) []byte {
+			return readPage(batch[pageIndex].ID)
+		})
+		// The peer has declined whatever it does not hold now.
+		reply.HasCapacity = false
+		return reply, err
+	}
+	runBatches(view.groupByOwner(pages, stateLacking), wire.MaxPageOfferCount, p.MaxConcurrentOffers, offerBatch)
+}
+
+// runBatches records the answers of handle for the pages of each peer, until the peer's first error.
+func runBatches(groups map[*Peer][]*Page, batchLength, maxConcurrentPeers int, handle batchHandler) {
+	var mutex sync.Mutex
+	var tasks errgroup.Group
+	tasks.SetLimit(maxConcurrentPeers)
+	for peer, pages := range groups {
+		tasks.Go(func() error {
+			for batch := range slices.Chunk(pages, batchLength) {
+				reply, err := handle(peer.Contact, batch)
+				if peer.IsDown = err != nil; peer.IsDown {
+					break
+				}
+				mutex.Lock()
+				recordReply(peer, batch, reply)
+				mutex.Unlock()
+			}
+			return nil
+		})
+	}
+	_ = tasks.Wait()
+}
+
+func recordReply(peer *Peer, batch []*Page, reply *wire.HeldPages) {
+	for pageIndex, page := range batch {
+		switch {
+		case reply.Held.Contains(pageIndex):
+			page.setState(peer, stateHeld)
+		case reply.HasCapacity:
+			page.setState(peer, stateLacking)
+		default:
+			page.setState(peer, stateDeclined)
+		}
+	}
+}
+
+// OfferPages sends pageCount encoded pages, at most wire.MaxPageOfferCount, to peer. The reply is never nil.
+func (p *Placer) OfferPages(
+	ctx context.Context, peer wire.Contact, pageCount int, readPage func(pageIndex int) []byte,
+) (*wire.HeldPages, error) {
+	ctx, cancel := context.WithTimeout(ctx, offerTimeout)
+	defer cancel()
+	reply := new(wire.HeldPages)
+	opened, err := p.Streams.Open(ctx, peer, &wire.OfferPages{Count: uint8(pageCount)})
+	if err != nil {
+		return reply, err
+	}
+	defer opened.Close()
+	stream := transport.EnforceProgress(ctx, opened, p.Throttle)
+	for pageIndex := range pageCount {
+		if err := wire.WriteFrame(stream, readPage(pageIndex)); err != nil {
+			return reply, err
+		}
+	}
+	// Written bytes may still be queued, so the reply has the whole timeout. Open ends the stream with ctx.
+	_ = opened.SetDeadline(time.Now().Add(offerTimeout))
+	return reply, wire.ReadMessage(opened, wire.MaxControlFrameSize, reply)
+}
