@@ -113,8 +113,7 @@ func (e *Engine) planShortCredit(holder *Holder, active []*Holder, now time.Time
 func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time) creditPlan {
 	plan := creditPlan{holder: holder, size: holder.unrequested.getSize()}
 	allowed, exists := e.computeOffer(holder)
-	if now.Before(e.downlink.confirmationTime) && e.downlink.rate < e.downlink.startRate {
-		// A long credit at the provisional rate would occupy the holder.
+	if e.isWorthWaiting(holder.layout, now) {
 		e.scheduleAdvance(holder.Download, e.downlink.confirmationTime)
 		exists = false
 	}
@@ -147,6 +146,23 @@ func (e *Engine) planPacedCredit(holder *Holder, active []*Holder, now time.Time
 		plan.pace = allowed.pace
 	}
 	return plan
+}
+
+// isWorthWaiting reports whether the first credit of l would end sooner after the other replies of its wave. Those
+// confirm the downlink's rate, and bring a further holder in about half of the cases.
+func (e *Engine) isWorthWaiting(l *layout, now time.Time) bool {
+	waitTime := e.downlink.confirmationTime.Sub(now)
+	if waitTime <= 0 {
+		return false
+	}
+	var holderRate float64
+	for _, holder := range l.holders {
+		holderRate += holder.rate
+	}
+	size := min(l.getSize()-l.grantedSize, wire.MaxCreditSize)
+	currentTime := computeSendTime(size, min(e.downlink.rate, holderRate))
+	confirmedTime := computeSendTime(size, min(e.downlink.startRate, holderRate))
+	return waitTime+(confirmedTime+computeSendTime(size, e.downlink.startRate))/2 < currentTime
 }
 
 // planTrial returns the bytes with which a doubtful holder can prove itself: the

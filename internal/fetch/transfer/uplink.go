@@ -33,7 +33,7 @@ func (e *Engine) acquireUplink(timing Timing) *uplink {
 	if shared == nil {
 		assumedRate := max(cmp.Or(float64(timing.UplinkRate), assumedUplinkRate), lowestRate)
 		rate := min(cmp.Or(timing.computePairRate(e.chunkSize), assumedRate), assumedRate)
-		if timing.UplinkRate > 0 && e.downlink.inFlight > 0 {
+		if timing.UplinkRate > 0 && e.downlink.inFlight > 0 && e.downlink.deliveredSize > 0 {
 			rate = min(max(rate, e.downlink.rate), assumedRate) // Other chunks may have come between the pair.
 		}
 		shared = &uplink{controller: newController(e.chunkSize, rate), peer: timing.Peer}
