@@ -57,7 +57,8 @@ func newOperation(d *driver, search control.StartSearch) *operation {
 		HasCurrentCheckpoint: o.request.HasCurrentCheckpoint, NeedsQuorum: search.NeedsQuorum,
 		Directory: f.Directory, Memory: &f.Memory, BlockCountHint: f.BlockCountHint,
 		ReadWallClock: f.Now, IsExcluded: o.isExcluded, NumberHint: o.request.NumberHint,
-		Account: d.machine.GetAccount(search.Goal),
+		WasLinkFullSince: f.pacer.hadBacklogSince,
+		Account:          d.machine.GetAccount(search.Goal),
 		GetDeadline: func() time.Time {
 			deadline, _ := d.ctx.Deadline()
 			return timing.GetEarlier(deadline, d.machine.GetDeadline())

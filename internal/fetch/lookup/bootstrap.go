@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -46,6 +47,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	if !l.config.Memory.HasAnswer() && len(l.queries) > 0 {
 		// The name server's delay is the only measure of the link.
 		hedgeDelay = computeReplyTimeout(min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/2), 2*initialRoundTrip))
+		l.localTimeout = cmp.Or(l.localTimeout, hedgeDelay)
 	}
 	// A payload takes several round trips, so it also gains from the choice of a near seed.
 	isFirstPayload := l.config.LateSeedCount > 0 && l.question.Kind != content.KindHeader

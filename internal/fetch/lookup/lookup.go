@@ -84,6 +84,8 @@ type Config struct {
 	IsExcluded func(wire.Contact) bool
 	// GetDeadline, if set, returns when the fetch times out unless it progresses, or zero.
 	GetDeadline func() time.Time
+	// WasLinkFullSince, if set, reports whether the client's downloads have filled its link after an instant.
+	WasLinkFullSince func(time.Time) bool
 }
 
 // Query is one Get.
@@ -112,6 +114,8 @@ type Lookup struct {
 	resolution *content.Evidence
 	// foundSeeds are the contacts of all SeedsFound events.
 	foundSeeds []wire.Contact
+	// localTimeout is the reply timeout in the client's region according to the name server's delay, or 0.
+	localTimeout time.Duration
 
 	search *search
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
@@ -314,7 +318,10 @@ func (l *Lookup) scheduleRound(now time.Time) {
 	}
 	// The busy peers may be lying, so they only delay the next search.
 	if l.search.isExhausted() && (len(l.busyPeers) == 0 || l.round%maxBusyRounds == 0) {
-		l.failedSearchCount++
+		// A full link drops the long replies of holders, and passes referrals. A wider search would ask them less often.
+		if wasFull := l.config.WasLinkFullSince; wasFull == nil || !wasFull(now.Add(-QueryTimeout)) {
+			l.failedSearchCount++
+		}
 		l.startSearch()
 	}
 	if l.demand == transfer.DemandFirst && len(l.busyPeers) == 0 {

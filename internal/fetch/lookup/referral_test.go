@@ -105,3 +105,22 @@ func TestResolvedNumberStartsAWholeWaveAfterAWaveTowardItsTile(t *testing.T) {
 	requireCells(t, "tile", trace.answerQuery(80, 0, 20, wire.ReferralOwners, false), 21, 22, 23, 24)
 	requireCells(t, "block", trace.answerQuery(84, 1, 40, wire.ReferralOwners, true), 41, 42, 43, 44)
 }
+
+func TestSearchesDoNotWidenWhileTheClientFillsItsLink(t *testing.T) {
+	for _, isFull := range []bool{false, true} {
+		trace := startReferralTrace(byHash, twoRegionsMs)
+		trace.config.WasLinkFullSince = func(time.Time) bool { return isFull }
+		trace.answerQuery(80, 0, 20, wire.ReferralOwners, false)
+		isWide := false
+		for elapsedMs := 100; elapsedMs < 10_000; elapsedMs += 10 {
+			actions, _ := trace.Step(trace.getTime(elapsedMs), Timeout{})
+			isWide = isWide || slices.ContainsFunc(actions, func(action Action) bool {
+				ask, isAsk := action.(Ask)
+				return isAsk && ask.Query.Request.ReferralCount == referralCounts[1]
+			})
+		}
+		if isWide == isFull {
+			t.Errorf("with isFull %t, a request for a long referral is %t, expected the opposite", isFull, isWide)
+		}
+	}
+}

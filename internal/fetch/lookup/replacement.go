@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -72,7 +73,9 @@ func (l *Lookup) listReplacements() (near []wire.Contact) {
 func (l *Lookup) findAnswerDueTime(now time.Time) (dueTime time.Time) {
 	timeout := l.config.Memory.GetHedgeDelay()
 	if l.config.LateSeedCount > 0 {
-		timeout = max(timeout, l.config.Memory.GetNearTimeout()+FarSeedDelay*3/4)
+		// The nearest seed that has answered may itself be far.
+		nearTimeout := l.config.Memory.GetNearTimeout()
+		timeout = max(timeout, min(nearTimeout, cmp.Or(l.localTimeout, nearTimeout))+FarSeedDelay*3/4)
 	}
 	for _, query := range l.queries {
 		if !query.isAnswered && now.Sub(query.sendTime) < timeout {
