@@ -57,4 +57,8 @@ Fills already forward each segment as it verifies. They use 3, 14, 40 and 55 upl
 ## Slow fills (F375)
 
 The test's holders have 160 kbit/s, below the 1 Mbit/s that a node assumes at least, and announce 20 Mbit/s. Their link counters show two causes, both in the reader's transfer engine. After the first window has overflowed
-both queues, it reads from one holder only. At 6.5 s it sends both another such window, which loses 20 kB. It is not fixed.
+both queues, it reads from one holder only. At 6.5 s it sends both another such window, which loses 20 kB. It is only partly fixed.
+
+One cause was found later. The second holder replied after the first credit, so its pair was taken for one that other chunks had split, although none had arrived. It then seemed three times as fast as the first, which lost its parts for good.
+Trusting that pair took the fill from 6.2 to 3.0 s in the engine's simulation, and the p90 over the floor of `BenchmarkFieldTransfers` from 2.01 to 1.71 on `wifi` with holders that do not know their rate, together with the new rule for [first credits](single-region-lookups.md#the-first-credit).
+With real nodes the fill still takes 5 to 6 s, and up to 13 just after their start. Credits are paced at up to twice a holder's rate, the queues in both modems look like one in the downlink, and its estimate falls to one holder's rate.

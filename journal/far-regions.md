@@ -1,0 +1,57 @@
+# The slowest payloads come from far holders
+
+## Problem
+
+In `scenario production` with 30% down, the p99 of a native payload on `wifi` was 1.39 to 1.51 times its floor's, against a target of 1.3. A holder had refused 24 to 57% of the slowest 1%, so admission was the first suspect.
+
+`go test ./client -v -run PayloadsOnFieldLinks -field-nodes 320 -field-wallets 800 -field-trace 650ms` has that scenario's regions, uplinks, seeds, block sizes and load in virtual time. It takes 5 minutes, most of them to start the mesh.
+
+**Refusals were a wrong guess.** A wave asks 4 holders. One with 5 or 20 Mbit/s refuses a large piece as soon as one or two other readers have been admitted, even if those go on to use other holders.
+In the 20 slow timelines that I read, 4 had a refusal, and another holder of the same wave answered each time. None lost a round trip. The slow fetches merely read larger pieces.
+
+**25 of the 27 slow fetches were in the two regions with one live seed or none,** and 20 in the region with 5% of the nodes. Most paid three far round trips. A client picks the contacts that are as far from the referrer as it is itself,
+but 7 of the 10 contacts were near the referrer, and the other 3 seldom in a small region. Some returning wallets had never found their region.
+
+## Design
+
+A referral to a wallet without a checkpoint gains up to 6 contacts, so that it has 2 at each far round trip: slot holders if there are any, and otherwise the peers closest to the key. A near node without the block is nearly as good as a holder,
+since three near round trips are shorter than one far one. Wallets needed no change, so released ones gain too. A seed's reply grows by up to 260 bytes, and stays within two datagrams.
+
+## Results
+
+700 wallets on `wifi`, about 3,180 fetches a row, in ms. Each process ran three variants in turn, and later ones are faster because nodes have noticed the outage. So compare only within a group. A p99 rests on 32 samples.
+
+| Turn | Variant | Mean | p97 | p99 | New wallets in the small region, mean | Blocks outside the slots, p99 | Requests |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | Before | 228 | 518 | 682 | 661 | 658 | 10.7 |
+| 1 | Far regions, also 1 each for returning wallets | 225 | 467 | 586 | 499 | 643 | 10.7 |
+| 1 | The same, and holders without a slot last | 220 | 466 | 583 | 499 | 614 | 10.5 |
+| 2 | **Far regions for new wallets only** | 212 | 430 | 527 | 487 | 539 | 10.5 |
+| 2 | For all wallets, **holders without a slot last, and 4 near holders in place of 3** | 210 | 410 | 517 | 496 | 461 | 10.4 |
+| 2 | For all wallets, and a first downlink estimate of 45 Mbit/s in place of 30 | 213 | 436 | 541 | 509 | 567 | 10.4 |
+| 3 | Before | 219 | 464 | 620 | 614 | 605 | 10.5 |
+| 3 | Only: seek more holders while all send at their announced rates | 217 | 477 | 620 | 659 | 576 | 10.5 |
+| 3 | All but the estimate | 207 | 412 | 495 | 521 | 483 | 10.2 |
+
+The bold changes were kept. A node without a slot has a slow uplink, and its status shows nothing else about that. The other three gained nothing measurable, and were one-line switches that were not committed.
+
+## What stands in the way
+
+New wallets in a region without a seed are 1% of the fetches. They need the name server, a far seed and two near round trips: 360 ms before the transfer. If a far seed holds the block itself, they use it, and take 620 to 680 ms.
+
+# A new wallet's first header
+
+Its p99 rose from 801-815 to 858-886 ms with [the state machine](fetch-state-machine.md). `TestLookupsOnFieldLinks`, cut down to 4,000 first headers on 80 nodes, shows that the slowest are on `weak` links and have lost a seed's reply.
+They then wait until a far seed could have answered, which [saves requests](first-waves.md).
+
+| Variant | p99 on `weak`, ms | Requests, all links |
+| --- | --- | --- |
+| Before, 4 runs | 978 to 1,099 | 7.1 |
+| No such wait before the quorum's own lookup | 864 | 10.7 |
+| No such wait before the hedge | 893 | 8.1 |
+| No wait for the name server | 1,018 | 7.4 |
+| **The wait starts from the name server's delay,** 2 runs | 873 and 927 | 7.1 |
+
+The wait was the nearest answer's round trip plus the distance to another continent. If that answer came from a far seed, the distance counted twice. A cached DNS answer now makes a client on a slow link seek its quorum early, which costs 5 requests.
+
+The one bootnode of the first wave stays, although it is a seventh of the requests. Its answer is how a wallet with a current file learns that it can use the other 2,047. The file has no date that could replace that.
