@@ -3,6 +3,7 @@ package browser
 import (
 	"context"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +17,9 @@ import (
 // baseHandshakeDelay, doubled for each further one. A failed handshake counts for handshakePenalty more.
 const baseHandshakeDelay = 10 * time.Millisecond
 
+// holderPenalty is that of sdk/js/src/mesh/dialer.ts, which gives its reason.
+const holderPenalty = 5 * time.Minute
+
 // dialer opens the sessions of one page, with the delays of Chromium.
 type dialer struct {
 	transport *quic.Transport
@@ -25,6 +29,20 @@ type dialer struct {
 	// startTime is that of the latest handshake. It may be in the future.
 	startTime    time.Time
 	failureTimes []time.Time
+	// penaltyEndTimes has the holders that have failed or stalled.
+	penaltyEndTimes map[netip.AddrPort]time.Time
+}
+
+func (d *dialer) penalizeHolder(holder gateway.Holder) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.penaltyEndTimes[holder.Address] = time.Now().Add(holderPenalty)
+}
+
+func (d *dialer) isPenalized(holder gateway.Holder) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return time.Now().Before(d.penaltyEndTimes[holder.Address])
 }
 
 // openSession is dialSession.

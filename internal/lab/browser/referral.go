@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,8 @@ const maxDelayingHandshakeCount = 3
 
 // maxReferringRoundTrip is that of sdk/js/src/mesh/query-state.ts, which gives its reason.
 const maxReferringRoundTrip = 70 * time.Millisecond
+
+const referralSuffix = "/nonce/" + gateway.ReferralNonce
 
 // gatewaySession is a session that follows referrals, as in sdk/js/src/mesh/referral.ts.
 type gatewaySession struct {
@@ -40,7 +43,7 @@ func (s gatewaySession) sendAndFollowReferral(
 	if query == nil || query.hasReferral.Load() || !isWholePiece || !isNear || maxHolderCount <= 0 {
 		return s.session.SendRequest(ctx, request)
 	}
-	request.Path += "/nonce/" + gateway.ReferralNonce
+	request.Path += referralSuffix
 	response, err := s.session.SendRequest(ctx, request)
 	if err != nil || response.Status != gateway.StatusReferral {
 		return response, err
@@ -50,7 +53,12 @@ func (s gatewaySession) sendAndFollowReferral(
 	if err := json.Unmarshal(response.Body, &referral); err != nil {
 		return response, err
 	}
-	if len(referral.Holders) == 0 || referral.PayloadSize <= 0 || int64(referral.PayloadSize) > request.SizeLimit {
+	referral.Holders = slices.DeleteFunc(referral.Holders, s.set.dialer.isPenalized)
+	if len(referral.Holders) == 0 {
+		request.Path = strings.TrimSuffix(request.Path, referralSuffix)
+		return s.session.SendRequest(ctx, request)
+	}
+	if referral.PayloadSize <= 0 || int64(referral.PayloadSize) > request.SizeLimit {
 		return response, fmt.Errorf("referral has %d holders for %d bytes", len(referral.Holders), referral.PayloadSize)
 	}
 	referral.Holders = referral.Holders[:min(len(referral.Holders), maxHolderCount)]

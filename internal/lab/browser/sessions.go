@@ -59,7 +59,10 @@ type sessionSet struct {
 
 func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSet {
 	s := &sessionSet{
-		pool: pool, dialer: &dialer{transport: &quic.Transport{Conn: newPacketConn(socket)}},
+		pool: pool,
+		dialer: &dialer{
+			transport: &quic.Transport{Conn: newPacketConn(socket)}, penaltyEndTimes: map[netip.AddrPort]time.Time{},
+		},
 		sessions: map[netip.AddrPort]*gatewayclient.Peer{}, nextDiscoveryTimes: map[*gatewayclient.Peer]time.Time{},
 		probeCounts: map[*gatewayclient.Peer]int{},
 	}

@@ -52,10 +52,13 @@ func (s *sessionSet) downloadStripes(
 		select {
 		case event = <-download.events:
 		case <-ctx.Done():
+			// A hedge has won, so the holder of the next chunk was overdue.
+			s.dialer.penalizeHolder(referral.Holders[plan.stripes[nextChunk%holderCount].holder])
 			return nil, ctx.Err()
 		}
 		if event.err != nil {
 			plan.hasFailed[event.holder] = true
+			s.dialer.penalizeHolder(referral.Holders[event.holder])
 		} else if !plan.hasFailed[event.holder] {
 			chunks[event.chunkIndex] = event.chunk
 			plan.recordChunk(event.chunkIndex % holderCount)
@@ -71,6 +74,7 @@ func (s *sessionSet) downloadStripes(
 		for holder, hasFailed := range plan.hasFailed {
 			if hasFailed {
 				cancelHolders[holder]()
+				s.dialer.penalizeHolder(referral.Holders[holder])
 			}
 		}
 		for ; nextChunk < len(chunks) && chunks[nextChunk] != nil; nextChunk++ {

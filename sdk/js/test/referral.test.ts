@@ -9,6 +9,7 @@ import { encodeHex } from '../src/bytes.js';
 import { InvalidInputError, type NuvolaClient } from '../src/index.js';
 import { Body } from '../src/mesh/body.js';
 import type { GatewayRequest, GatewayResponse } from '../src/mesh/connection.js';
+import { Dialer } from '../src/mesh/dialer.js';
 import type { SessionAddress } from '../src/mesh/directory.js';
 import { Peer } from '../src/mesh/peer.js';
 import { decodeReferral } from '../src/mesh/referral.js';
@@ -140,10 +141,27 @@ test('another gateway relays the rest if a holder stalls too late to count as la
   await waitUntil(() => mesh.openUrls.size === 2);
 });
 
+for (const [behavior, dialedPorts] of [['stalls', [0]], ['never answers', [0]], ['forges', []]] as const) {
+  test(`a holder that ${behavior} is not dialed again`, async (t) => {
+    t.mock.method(Peer.prototype, 'recordReferralFailure', () => undefined); // The gateway keeps naming it.
+    const mesh = new Mesh(['serves', behavior]);
+    const client = await mesh.connectClient(t, 2);
+    mesh.isReferring = true;
+    await client.fetchForTrustedHash('body', HASH);
+    const dialCount = mesh.dialedUrls.length;
+    for (let index = 0; index < 3; index++) assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+    const ports = new Set(mesh.dialedUrls.slice(dialCount).map((url) => Number(new URL(url).port)));
+    assert.deepEqual([...ports], dialedPorts);
+  });
+}
+
 test('a changed byte of the stripes or of the referral gives no wrong body, failure or ban', async (t) => {
   const prefix = REPLY.subarray(0, -PAYLOAD.length);
   const fields = { prefix: '', payload_size: 0 };
   const mesh = new Mesh(['serves', 'serves', 'serves'], fields);
+  // Each change must reach the client, which would otherwise avoid these holders after the first.
+  t.mock.method(Dialer.prototype, 'penalizeHolder', () => undefined);
+  t.mock.method(Peer.prototype, 'recordReferralFailure', () => undefined);
   const client = await mesh.connectClient(t);
   mesh.isReferring = true;
   // The first 1,000 bytes of the payload hold the manifest and the header of a frame.

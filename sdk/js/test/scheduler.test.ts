@@ -16,7 +16,7 @@ class Script {
   readonly log: string[] = [];
   readonly #peers = new Map<string, Peer>();
   readonly #scheduler: Scheduler;
-  readonly #query: QueryState;
+  #query!: QueryState;
   #now = 0;
 
   constructor(roundTripsMs: Record<string, number>) {
@@ -29,9 +29,15 @@ class Script {
       [...this.#peers.values()].filter(({ connection }) => connection.transport === transport);
     const table = new PeerTable(listPeers('http'), new Set(listPeers('webtransport')), true);
     this.#scheduler = new Scheduler(table, () => 0);
-    const limits = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, hasPayload: true };
-    this.#query = new QueryState(this.#scheduler, limits, new FetchClock(0), 0);
-    this.#applyEvent({ type: 'started', query: this.#query });
+    this.#startQuery();
+  }
+
+  /** Ends the query, and starts another at `time` with an empty log. */
+  startNextQuery(time: number): this {
+    this.#scheduler.step(this.#now, { type: 'ended', query: this.#query, outcome: 'result' });
+    this.#now = time;
+    this.log.length = 0;
+    return this.#startQuery();
   }
 
   /** Fires the timers up to `time`. */
@@ -55,6 +61,12 @@ class Script {
 
   fail(url: string, failure: Failure): this {
     return this.#applyEvent({ type: 'failed', query: this.#query, attempt: this.#getAttempt(url), failure });
+  }
+
+  #startQuery(): this {
+    const limits = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, hasPayload: true };
+    this.#query = new QueryState(this.#scheduler, limits, new FetchClock(this.#now), this.#now);
+    return this.#applyEvent({ type: 'started', query: this.#query });
   }
 
   #getAttempt(url: string): Attempt {
@@ -94,6 +106,13 @@ test('the hedge of silent holders is a relay', () => {
   const { log } = new Script(NEAR_SESSIONS).advanceTo(44).answerProbes('a', 'b')
     .advanceTo(80).refer('a').advanceTo(600);
   assert.deepEqual(log, [...FIRST_ACTIONS, '480 ask b']);
+});
+
+test('a gateway whose holders were silent keeps its rank, and relays for 30 s', () => {
+  const askAgain = (time: number): string | undefined => new Script(NEAR_SESSIONS)
+    .advanceTo(44).answerProbes('a', 'b', 'c').refer('a').advanceTo(600).startNextQuery(time).log[0];
+  assert.equal(askAgain(1000), '1000 ask a');
+  assert.equal(askAgain(31_000), '31000 ask a or its holders');
 });
 
 test('a forgery bans its sender, unless a holder or a cache may be the source', () => {

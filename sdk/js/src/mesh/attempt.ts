@@ -21,6 +21,8 @@ export const FLIGHT_SIZE = 16 << 10;
 /** One request of a query. */
 export class Attempt {
   isOverdue = false;
+  /** Whether the response comes from holders that the peer has named. */
+  isReferred = false;
   receivedSize = 0;
   /** The bytes since the newest response of the query began. */
   raceSize = 0;
@@ -62,6 +64,12 @@ export class Attempt {
   recordVerification(size: number, now: number): void {
     this.#size = size;
     this.#verifiedTime = now;
+  }
+
+  /** Records a delay or an error of the response against its peer. `busyMs` is as in `Peer.recordFailure`. */
+  recordFailure(now: number, busyMs?: number): void {
+    if (this.isReferred) this.peer.recordReferralFailure(now);
+    else this.peer.recordFailure(now, busyMs);
   }
 
   /** Restarts the wait for a live peer's response. */

@@ -5,6 +5,8 @@ import { Session } from './session.js';
 export const HANDSHAKE_PENALTY_MS = 5 * 60_000;
 /** With n handshakes pending, Chromium delays the next by about 10 ms times 2^(n - 1). Three take 30 ms to start. */
 const MAX_PENDING_COUNT = 3;
+/** A holder that has failed or stalled is not dialed for this long. A gateway has many others to name. */
+const HOLDER_PENALTY_MS = 5 * 60_000;
 
 /** The counters that a dialer advances. */
 interface DialerStats {
@@ -18,6 +20,8 @@ export class Dialer {
   #pendingCount = 0;
   #reservingQuery: object | undefined;
   #handshakes: { url: string; time: number; isFailed: boolean }[] = [];
+  /** By URL: the end of a holder's penalty. */
+  readonly #penaltyEndTimes = new Map<string, number>();
 
   constructor(private readonly stats: DialerStats) {}
 
@@ -40,6 +44,15 @@ export class Dialer {
 
   listFailures(): { url: string; time: number }[] {
     return this.listHandshakes().filter(({ isFailed }) => isFailed);
+  }
+
+  penalizeHolder(url: string): void {
+    for (const other of this.#penaltyEndTimes.keys()) if (!this.isPenalized(other)) this.#penaltyEndTimes.delete(other);
+    this.#penaltyEndTimes.set(url, performance.now() + HOLDER_PENALTY_MS);
+  }
+
+  isPenalized(url: string): boolean {
+    return performance.now() < (this.#penaltyEndTimes.get(url) ?? 0);
   }
 
   /** Returns the number of holders that a fetch can dial without a long delay. */

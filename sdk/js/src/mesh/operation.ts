@@ -10,7 +10,7 @@ import { FetchClock } from './fetch-clock.js';
 import type { LeaseFollower } from './leases.js';
 import type { Pool } from './pool.js';
 import { type QueryLimits, QueryState, SUSPENSION_MS } from './query-state.js';
-import { followReferral, HolderError } from './referral.js';
+import { followReferral, HolderError, ResponseFault } from './referral.js';
 import type { Progress } from './verdict.js';
 
 /** One step of a fetch. */
@@ -73,6 +73,11 @@ function describeFailure(error: unknown, response: GatewayResponse | undefined):
     busyMs: error instanceof BusyError ? error.delayMs : undefined,
     detail: describeError(error),
   };
+}
+
+function findFault({ isOverdue }: Attempt, outcome: AttemptOutcome): ResponseFault | undefined {
+  if (outcome === 'rejected') return new ResponseFault('invalid');
+  return outcome === 'canceled' && isOverdue ? new ResponseFault('overdue') : undefined;
 }
 
 /** Runs one query: it reports events to the scheduler, and performs its actions. */
@@ -147,7 +152,7 @@ export class Operation<T> {
       if (action.type === 'sendRequest') {
         void this.#runRequest(action);
       } else if (action.type === 'closeRequest') {
-        this.#controllers.get(action.attempt)?.abort();
+        this.#controllers.get(action.attempt)?.abort(findFault(action.attempt, action.outcome));
         this.#controllers.delete(action.attempt);
         this.#traceStep(action.attempt, action.outcome, action.detail);
       } else {

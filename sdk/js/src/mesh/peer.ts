@@ -27,6 +27,8 @@ export class Peer<C extends Connection = Connection> {
   isSuspect = false;
   demotionEndTime = 0;
   busyEndTime = 0;
+  /** The peer relays payloads until then, because the holders that it has named failed. */
+  relayEndTime = 0;
   /** When the peer may next be asked for referrals, and be probed for that purpose. */
   nextDiscoveryTime = 0;
   nextProbeTime = 0;
@@ -65,6 +67,11 @@ export class Peer<C extends Connection = Connection> {
   recordAnswer(): void {
     this.failureCount = this.demotionEndTime = 0;
     this.isSuspect = false;
+  }
+
+  /** The peer may be honest and keeps its rank. If not, it can repeat the delay only as often as a demoted one. */
+  recordReferralFailure(now: number): void {
+    this.relayEndTime = now + DEMOTION_MS;
   }
 
   /** `busyMs` is the time for which the peer refuses requests. */

@@ -100,6 +100,7 @@ export class QueryState {
         break;
       case 'referred':
         this.#hasReferral = true;
+        event.attempt.isReferred = true;
         event.attempt.peer.lastReceiveTime = now;
         break;
       case 'verified':
@@ -194,7 +195,7 @@ export class QueryState {
       // The hedges of concurrent queries avoid a late peer too.
       // One that has not answered may only be far away, so its probe judges it.
       const hasBecomeOverdue = attempt.checkProgress(now, otherAnswerTime > startTime);
-      if (hasBecomeOverdue && peer.isLive(startTime) && !this.#isLongPoll) peer.recordFailure(now);
+      if (hasBecomeOverdue && peer.isLive(startTime) && !this.#isLongPoll) attempt.recordFailure(now);
       // The connection may have broken, for example with a change of address. The next round makes a new one.
       const mayBeHeld = this.#isLongPoll && peer.isLive(startTime);
       const isBroken = attempt.getSilenceMs(now) >= SILENCE_TIMEOUT_MS && !mayBeHeld;
@@ -284,7 +285,8 @@ export class QueryState {
     if (!this.#isLongPoll) peer.activeCount++;
     const bypassesCaches = this.#retried.has(peer);
     const isNear = (peer.roundTripMs ?? Infinity) <= MAX_REFERRING_ROUND_TRIP_MS;
-    const acceptsReferral = peer.connection.transport !== 'http' && isNear && !this.#hasReferral && !bypassesCaches;
+    const mayRefer = peer.connection.transport !== 'http' && isNear && now >= peer.relayEndTime;
+    const acceptsReferral = mayRefer && !this.#hasReferral && !bypassesCaches;
     this.#actions.push({ type: 'sendRequest', attempt, bypassesCaches, acceptsReferral });
     if (dueTime <= now) this.#probePeer(now, peer, dueTime);
   }
@@ -305,7 +307,7 @@ export class QueryState {
     this.#endAttempt(attempt, 'canceled');
     // A peer that has not answered its probe may only be far away. The probe's timeout judges it.
     if (!isOverdue) this.#asked.delete(peer);
-    else if (peer.isLive(startTime) || !peer.probe) peer.recordFailure(now);
+    else if (peer.isLive(startTime) || !peer.probe) attempt.recordFailure(now);
   }
 
   #cancelAll(now: number, hasResult: boolean): void {
@@ -343,7 +345,7 @@ export class QueryState {
     this.failureReason = `${peer.connection.url}: ${detail}`;
     const shouldRestart = kind === 'mismatch' && !this.#restarted.has(peer);
     if (shouldRestart) this.#restarted.add(peer);
-    else if (kind !== 'outdated') peer.recordFailure(now, failure.busyMs);
+    else if (kind !== 'outdated') attempt.recordFailure(now, failure.busyMs);
     const shouldRetry = failure.isIndirect && !this.#retried.has(peer);
     this.#retried.add(peer);
     if (shouldRetry || shouldRestart) this.#askPeer(now, peer, Math.max(now, attempt.startTime));

@@ -34,17 +34,24 @@ export function decodeReferral(encoded: Uint8Array, kind: Kind, sizeLimit: numbe
   };
 }
 
+/** The reason of a request's signal, if the response was at fault. */
+export class ResponseFault extends Error {
+  constructor(readonly kind: 'invalid' | 'overdue') {
+    super(`the response is ${kind}`);
+  }
+}
+
 /** Returns the response to `request`, which the gateway at `gatewayUrl` has answered with a referral. */
 export async function followReferral(
   dialer: Dialer, gatewayUrl: string, kind: Kind, request: GatewayRequest, { body, date }: GatewayResponse,
 ): Promise<GatewayResponse> {
   const encoded = await body.peekBytes(MAX_CONTROL_SIZE);
   const referral = decodeReferral(encoded, kind, request.sizeLimit);
-  const holders = referral.holders.filter((holder) => canDial(gatewayUrl, holder));
+  const holders = referral.holders.filter((holder) => canDial(gatewayUrl, holder) && !dialer.isPenalized(holder.url));
   referral.holders = holders.slice(0, Math.max(dialer.countSpareHandshakes(), 1));
   if (referral.holders.length === 0) throw new HolderError('no holder of the referral can be dialed');
   const stream = new ReadableStream<Uint8Array>({
-    start: (output) => new StripedDownload(referral, request.signal, output).dialHolders(dialer),
+    start: (output) => new StripedDownload(dialer, referral, request.signal, output).dialHolders(),
   });
   // As with a cache, invalid bytes are no proof against the gateway.
   const joined = new Body(stream, request.sizeLimit, request.signal, request.onProgress);
@@ -62,23 +69,39 @@ class StripedDownload {
   #nextChunk = 0;
 
   constructor(
+    private readonly dialer: Dialer,
     private readonly referral: HolderReferral,
     private readonly signal: AbortSignal,
     private readonly output: ReadableStreamDefaultController<Uint8Array>,
   ) {
     this.#plan = new StripePlan(referral.payloadSize, referral.holders.length);
     this.#controllers = referral.holders.map(() => new AbortController());
-    signal.addEventListener('abort', () => this.#closeSessions(), { once: true });
+    signal.addEventListener('abort', () => this.#handleAbort(signal.reason), { once: true });
   }
 
-  dialHolders(dialer: Dialer): void {
-    for (const stripe of this.#plan.stripes) void this.#dialHolder(dialer, stripe);
+  dialHolders(): void {
+    for (const stripe of this.#plan.stripes) void this.#dialHolder(stripe);
   }
 
-  async #dialHolder(dialer: Dialer, stripe: Stripe): Promise<void> {
+  /** Any holder may have sent invalid bytes. A delay is that of the holder whose chunk is next. */
+  #handleAbort(reason: unknown): void {
+    this.#closeSessions();
+    if (!(reason instanceof ResponseFault)) return;
+    for (const { holder, nextChunk } of this.#plan.stripes) {
+      const isNext = nextChunk === this.#nextChunk && this.#plan.getChunkSize(nextChunk) > 0;
+      if (reason.kind === 'invalid' || isNext) this.#penalizeHolder(holder);
+    }
+  }
+
+  #penalizeHolder(holder: number): void {
+    const address = this.referral.holders[holder];
+    if (address) this.dialer.penalizeHolder(address.url);
+  }
+
+  async #dialHolder(stripe: Stripe): Promise<void> {
     const { holder } = stripe;
     const address = this.referral.holders[holder];
-    const session = address && await dialer.openSession(address, this.#formatPath(stripe));
+    const session = address && await this.dialer.openSession(address, this.#formatPath(stripe));
     if (this.#controllers[holder]?.signal.aborted) {
       session?.close();
     } else if (session) {
@@ -119,7 +142,10 @@ class StripedDownload {
   }
 
   #reassignStripes(moved: Stripe[]): void {
-    for (const holder of this.#plan.abandonedHolders) this.#closeSession(holder);
+    for (const holder of this.#plan.abandonedHolders) {
+      this.#closeSession(holder);
+      this.#penalizeHolder(holder);
+    }
     for (const stripe of moved) {
       const session = this.#sessions.get(stripe.holder);
       if (session) void this.#readStripe(stripe, (request) => session.sendRequest(request));
