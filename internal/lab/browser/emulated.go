@@ -35,8 +35,6 @@ type EmulatedPage struct {
 	sessions      *sessionSet
 	quorum        *leaseQuorum
 	rejectedCount atomic.Uint64
-	// finalCount is the size of the latest checkpoint that a peer has shown, or 0.
-	finalCount atomic.Uint64
 }
 
 // NewEmulatedPage returns a page that uses httpClient for entry nodes, and owns socket for WebTransport.
@@ -83,7 +81,7 @@ func (p *EmulatedPage) fetchKey(ctx context.Context, key content.Key) (*content.
 	defer cancel()
 	seen := newEvidence()
 	witnesses := newWitnessSet(p, key)
-	defer func() { p.sessions.recordFetchEnd(seen.piece != nil) }()
+	defer func() { p.sessions.recordFetchEnd(seen.piece != nil || len(seen.witnesses) > 0) }()
 	query := gatewayclient.NewPieceQuery(key, p.anchor)
 	steps := getStepRecorder(ctx)
 	steps.setPiecePath(query.Path)
@@ -137,9 +135,7 @@ func (p *EmulatedPage) verifyResponse(key content.Key, response gatewayclient.Re
 	if err != nil {
 		return err
 	}
-	if checkpoint, err := commitment.DecodeCheckpoint(reply.Envelope.Checkpoint); err == nil {
-		p.finalCount.Store(checkpoint.Size) // It only predicts which fetches need witnesses.
-	}
+	p.quorum.observeEnvelope(&reply.Envelope)
 	if response.Status == http.StatusOK {
 		seen.piece, err = content.VerifyReply(p.anchor, key, reply)
 		return err

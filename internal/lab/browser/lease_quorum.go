@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -31,6 +32,8 @@ type leaseQuorum struct {
 	signers    *commitment.PolicyTracker
 	pool       *gatewayclient.Pool
 	candidates []*gatewayclient.Peer
+	// finalCount is the size of the latest checkpoint that a peer has shown, or 0.
+	finalCount atomic.Uint64
 
 	mutex sync.Mutex
 	// replyTimes has the latest answer with a lease version, by URL.
@@ -92,6 +95,7 @@ func (q *leaseQuorum) sendProbe(ctx context.Context, peer *gatewayclient.Peer) e
 	})
 	hasVersion := false
 	if reply, err := content.DecodeReply(response.Body); err == nil && response.Status == http.StatusOK {
+		q.observeEnvelope(&reply.Envelope)
 		hasVersion = q.signers.AdoptLease(reply.Payload) == nil && reply.Envelope.LeaseVersion > 0
 	}
 	q.mutex.Lock()
@@ -102,6 +106,13 @@ func (q *leaseQuorum) sendProbe(ctx context.Context, peer *gatewayclient.Peer) e
 	close(q.changed)
 	q.changed = make(chan struct{})
 	return err
+}
+
+// observeEnvelope verifies nothing, because finalCount only predicts which fetches need witnesses.
+func (q *leaseQuorum) observeEnvelope(envelope *content.Envelope) {
+	if checkpoint, err := commitment.DecodeCheckpoint(envelope.Checkpoint); err == nil {
+		q.finalCount.Store(checkpoint.Size)
+	}
 }
 
 // startRequest reports whether the probe of peer asks for the lease.

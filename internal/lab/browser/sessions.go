@@ -81,11 +81,12 @@ func (s *sessionSet) handleProbe(peer *gatewayclient.Peer, isLive bool) {
 	s.openMissing()
 }
 
-func (s *sessionSet) recordFetchEnd(isSuccess bool) {
+func (s *sessionSet) recordFetchEnd(isAnswered bool) {
 	defer s.openMissing()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isDiscoveryAllowed, s.hasEndedFetch = s.isDiscoveryAllowed || isSuccess || s.hasEndedFetch, true
+	s.isDiscoveryAllowed = s.isDiscoveryAllowed || isAnswered || s.hasEndedFetch
+	s.hasEndedFetch = true
 }
 
 // openMissing starts to open the missing sessions, each through another referrer.

@@ -111,7 +111,7 @@ func (w *witnessSet) askWitnesses(ctx context.Context, arrivalTime time.Time) <-
 // askEarly asks if the latest known checkpoint predicts a non-final block by number, which arrives within remaining.
 func (w *witnessSet) askEarly(ctx context.Context, remaining time.Duration) {
 	number, isByNumber := w.key.Reference.Number()
-	finalCount := w.page.finalCount.Load()
+	finalCount := w.page.quorum.finalCount.Load()
 	if isByNumber && finalCount > 0 && number >= finalCount && remaining <= witnessLeadTime {
 		w.askWitnesses(ctx, time.Now().Add(remaining))
 	}

@@ -421,7 +421,7 @@ export class NuvolaClient {
       return await raceSignal(this.#limitConcurrency(async () => {
         taskSignal.throwIfAborted();
         const [outcome] = await Promise.allSettled([task(taskSignal)]);
-        this.#sessions.recordFetchEnd(outcome.status === 'fulfilled');
+        this.#sessions.recordFetchEnd(outcome.status === 'fulfilled' || outcome.reason instanceof NotYetAvailableError);
         if (outcome.status === 'rejected') throw outcome.reason;
         return outcome.value;
       }), taskSignal);

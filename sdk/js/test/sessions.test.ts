@@ -2,13 +2,14 @@ import assert from 'node:assert/strict';
 import { test, type TestContext } from 'node:test';
 import { scheduler } from 'node:timers/promises';
 
-import { NuvolaClient, type StateStorage } from '../src/index.js';
+import { NotYetAvailableError, NuvolaClient, type StateStorage } from '../src/index.js';
 import { Body } from '../src/mesh/body.js';
 import type { GatewayRequest, GatewayResponse } from '../src/mesh/connection.js';
 import type { Referral } from '../src/mesh/directory.js';
 import { Peer } from '../src/mesh/peer.js';
 import { Session } from '../src/mesh/session.js';
 import { BLOCK, CHECKPOINT_TIME, getReply, NETWORK, startServer, waitUntil } from './fixtures.js';
+import { createClient as createGatewayClient, createGateway } from './gateways.js';
 
 Object.assign(globalThis, { WebTransport: Object });
 
@@ -114,6 +115,20 @@ test('a far node is dialed if the other referrers have none', async (t) => {
   // By then, every entry node is live and can be asked in place of another.
   await Promise.all([...clients.map(assertFetchSucceeds), scheduler.wait(2000).then(() => farPorts.push(FAR_PORT))]);
   for (const client of clients) client.close();
+});
+
+test('a first fetch of a block that is not yet available opens sessions for the next', async (t) => {
+  const mesh = new Mesh(t);
+  mesh.vectorNames.set(1001, 'block by number');
+  const peers = JSON.stringify([{ address: '127.0.0.1:1001', certificate_hashes: [BLOCK.hash] }]);
+  const serveGateway = createGateway({ count: 1, age_ms: 0, final: 4, pending: 0, unconfirmed: 0 });
+  const client = await createGatewayClient([(request, response) => {
+    if (request.url?.startsWith('/v1/peers')) response.writeHead(200, { 'Content-Type': 'application/json' }).end(peers);
+    else serveGateway(request, response);
+  }]);
+  t.after(() => client.close());
+  await assert.rejects(client.fetchPiece('header', 9), NotYetAvailableError);
+  await waitUntil(() => mesh.openPorts.has(1001));
 });
 
 test('a near session displaces a far one', async (t) => {

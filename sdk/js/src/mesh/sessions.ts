@@ -57,9 +57,9 @@ export class SessionSet {
     this.#restored = this.#saved.slice(0, MAX_SAVED_COUNT);
   }
 
-  /** Lists and handshakes cost 30 kB. They neither compete with a page's first fetch, nor follow it if it has yielded nothing. */
-  recordFetchEnd(isSuccess: boolean): void {
-    this.#isDiscoveryAllowed ||= isSuccess || this.#hasEndedFetch;
+  /** Lists and handshakes cost 30 kB. They neither compete with a page's first fetch, nor follow it if no node has answered it. */
+  recordFetchEnd(isAnswered: boolean): void {
+    this.#isDiscoveryAllowed ||= isAnswered || this.#hasEndedFetch;
     this.#hasEndedFetch = true;
     this.pool.maintainSessions?.();
   }
