@@ -34,6 +34,7 @@ import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './v
 import { loadDecoder } from './verify/decoder.js';
 import { LeaseTracker } from './verify/lease.js';
 import { hasConfirmations, type Piece, requireKnownFork } from './verify/reply.js';
+import { yieldToEventLoop } from './verify/task.js';
 
 /** Five times the promised p99 latency of a fetch. */
 const DEFAULT_TIMEOUT_MS = 10_000;
@@ -134,7 +135,9 @@ export class NuvolaClient {
       this.#checkpoints = new CheckpointTracker(now, tracker);
       this.#leases = new LeaseFollower(tracker, this.#pool, this.#anchor, this.#checkpoints);
     }
-    this.#restored = Promise.all([this.#pool.restoreState(), this.#sessions.restoreState(), this.#leases?.restoreState()]);
+    // The check of the lease above, that of a saved one and the first requests would form one long task.
+    this.#restored = yieldToEventLoop().then(() =>
+      Promise.all([this.#pool.restoreState(), this.#sessions.restoreState(), this.#leases?.restoreState()]));
     // Fewer entry nodes choose all other peers, so more witnesses would add no assurance.
     this.#queries = new QueryBuilder(this.#pool, this.#checkpoints, this.#leases, Math.min(MIN_WITNESS_COUNT, this.network.entryUrls.length), this.#timeoutMs);
     this.#witnesses = new WitnessCollector({

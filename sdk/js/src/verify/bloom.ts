@@ -1,5 +1,4 @@
 import { keccak_256 } from '@noble/hashes/sha3.js';
-import { createView } from '@noble/hashes/utils.js';
 
 export const BLOOM_SIZE = 256;
 
@@ -7,9 +6,9 @@ export const BLOOM_SIZE = 256;
 export type BloomBits = { byteIndex: number; mask: number }[];
 
 export function computeBloomBits(value: Uint8Array): BloomBits {
-  const digest = createView(keccak_256(value));
+  const digest = keccak_256(value);
   return [0, 2, 4].map((offset) => {
-    const bit = digest.getUint16(offset) % (8 * BLOOM_SIZE);
+    const bit = ((digest[offset] ?? 0) * 256 + (digest[offset + 1] ?? 0)) % (8 * BLOOM_SIZE);
     return { byteIndex: BLOOM_SIZE - 1 - (bit >> 3), mask: 1 << (bit & 7) };
   });
 }

@@ -1,12 +1,14 @@
 // Exactly one byte string verifies as the body of a header, and exactly one as
 // its receipts. The Go package ledger documents the encodings.
-import { ADDRESS_SIZE, concatBytes, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
+import { ADDRESS_SIZE, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
 import { assertValid, UnknownLayoutError, UpgradeRequiredError, VerificationError } from '../errors.js';
 import { addToBloom, BLOOM_SIZE } from './bloom.js';
 import type { Header } from './header.js';
 import {
-  encodeListPrefix, encodeString, type Item, iterateList, parseItem, readInteger, readList, readString, requireList,
+  encodeListPrefix, encodeStringPrefix, type Item, iterateList, parseItem, readInteger, readList, readString,
+  requireList,
 } from './rlp.js';
+import { allocateScratch, joinInScratch, sumSizes } from './scratch.js';
 import type { Task } from './task.js';
 import { computeListRoot, hashBytes } from './trie.js';
 
@@ -76,7 +78,7 @@ export function unwrapTransaction(item: Item): Uint8Array {
   return item.content;
 }
 
-/** Checks the structure of a receipt, and computes its bloom and its consensus encoding. */
+/** Checks the structure of a receipt, and computes its bloom and its consensus encoding, both in scratch space. */
 export function* expandReceipt(item: Item): Task<{ bloom: Uint8Array; encoded: Uint8Array }> {
   const [typeItem, statusItem, gasItem, logs] = readList(item, 4);
   const type = readInteger(typeItem, 1);
@@ -84,7 +86,7 @@ export function* expandReceipt(item: Item): Task<{ bloom: Uint8Array; encoded: U
   assertValid((type[0] ?? 0) <= MAX_TRANSACTION_TYPE, `receipt type exceeds ${MAX_TRANSACTION_TYPE}`);
   const isStatusCode = status.length === 0 || (status.length === 1 && status[0] === 1);
   assertValid(isStatusCode || status.length === HASH_SIZE, 'status is not 0, 1 or a 32-byte state root');
-  const bloom = new Uint8Array(BLOOM_SIZE);
+  const bloom = allocateScratch(BLOOM_SIZE);
   let hashCount = 0;
   for (const log of iterateList(logs)) {
     const [address, topics, data] = readList(log, 3);
@@ -96,6 +98,7 @@ export function* expandReceipt(item: Item): Task<{ bloom: Uint8Array; encoded: U
     if (++hashCount % BLOOM_STEP_COUNT === 0) yield;
     readString(data);
   }
-  const fields = concatBytes(encodeString(status), encodeString(readInteger(gasItem)), encodeString(bloom), requireList(logs).encoded);
-  return { bloom, encoded: concatBytes(type, encodeListPrefix(fields.length), fields) };
+  const fields = [status, readInteger(gasItem), bloom].flatMap((field) => [encodeStringPrefix(field), field]);
+  fields.push(requireList(logs).encoded);
+  return { bloom, encoded: joinInScratch([type, encodeListPrefix(sumSizes(fields)), ...fields]) };
 }

@@ -1,7 +1,8 @@
 // Reads untrusted RLP one item at a time. A full decoder would allocate millions
 // of objects for a forged piece that compresses to a kilobyte.
-import { concatBytes, decodeHex } from '../bytes.js';
+import { concatBytes, decodeHex, EMPTY_BYTES } from '../bytes.js';
 import { assertValid } from '../errors.js';
+import { sumSizes } from './scratch.js';
 
 const STRING_TAG = 0x80;
 const LIST_TAG = 0xc0;
@@ -23,7 +24,8 @@ export function readPrefix(input: Uint8Array, offset: number): { isList: boolean
   let size = first < STRING_TAG ? 1 : first - (isList ? LIST_TAG : STRING_TAG);
   if (size > MAX_SHORT_SIZE) {
     start += size - MAX_SHORT_SIZE;
-    size = input.subarray(offset + 1, start).reduce((sum, byte) => sum * 256 + byte, 0);
+    size = 0;
+    for (let index = offset + 1; index < Math.min(start, input.length); index++) size = size * 256 + (input[index] ?? 0);
     assertValid(start > input.length || (input[offset + 1] !== 0 && size > MAX_SHORT_SIZE), 'RLP size is not canonical');
   }
   return { isList, start, size };
@@ -97,9 +99,14 @@ function encodePrefix(tag: number, size: number): Uint8Array {
   return Uint8Array.of(tag + MAX_SHORT_SIZE + digits.length, ...digits);
 }
 
-export function encodeString(bytes: Uint8Array): Uint8Array {
+/** Returns the bytes that precede `bytes` in their encoding. */
+export function encodeStringPrefix(bytes: Uint8Array): Uint8Array {
   const isOwnEncoding = bytes.length === 1 && (bytes[0] ?? 0) < STRING_TAG;
-  return isOwnEncoding ? bytes : concatBytes(encodePrefix(STRING_TAG, bytes.length), bytes);
+  return isOwnEncoding ? EMPTY_BYTES : encodePrefix(STRING_TAG, bytes.length);
+}
+
+export function encodeString(bytes: Uint8Array): Uint8Array {
+  return concatBytes(encodeStringPrefix(bytes), bytes);
 }
 
 /** `value` must not be negative. */
@@ -115,5 +122,5 @@ export function encodeListPrefix(size: number): Uint8Array {
 
 /** Returns the list whose content is the concatenation of `parts`. */
 export function encodeList(parts: Uint8Array[]): Uint8Array {
-  return concatBytes(encodeListPrefix(parts.reduce((size, part) => size + part.length, 0)), ...parts);
+  return concatBytes(encodeListPrefix(sumSizes(parts)), ...parts);
 }

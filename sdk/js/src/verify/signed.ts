@@ -1,11 +1,20 @@
 // What checkpoints and leases share: a format version, big-endian fields, and a threshold of signatures.
+import { eddsa, edwards } from '@noble/curves/abstract/edwards.js';
 import { ed25519 } from '@noble/curves/ed25519.js';
+import { sha512 } from '@noble/hashes/sha2.js';
 
 import { concatBytes, decodeInteger } from '../bytes.js';
 import { assertValid } from '../errors.js';
 import { MAX_SIGNATURE_COUNT, type SignerSet } from '../network.js';
 
 const SIGNATURE_SIZE = 64;
+
+/**
+ * The library's Ed25519 builds a table at its first signature, which blocks a page for as long as 20 further ones.
+ * This instance has none, and leaves the library's own unchanged for the rest of the page.
+ */
+const verifier = eddsa(edwards(ed25519.Point.CURVE()), sha512);
+verifier.Point.BASE.precompute(1);
 
 export interface Signed {
   /** The encoding of the fields that the signatures cover. */
@@ -57,6 +66,6 @@ export function verifyThreshold(set: SignerSet, prefix: Uint8Array, { body, sign
   const message = concatBytes(prefix, body);
   for (const { signerIndex, bytes } of signatures) {
     const key: Uint8Array | undefined = set.keys[signerIndex];
-    assertValid(key !== undefined && ed25519.verify(bytes, message, key, { zip215: false }), `signature of signer ${signerIndex} does not verify`);
+    assertValid(key !== undefined && verifier.verify(bytes, message, key, { zip215: false }), `signature of signer ${signerIndex} does not verify`);
   }
 }

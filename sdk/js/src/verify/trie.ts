@@ -2,8 +2,9 @@
 // follows from the list's length. No key is a prefix of another.
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
-import { decodeHex, EMPTY_BYTES, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
-import { encodeInteger, encodeList, encodeString } from './rlp.js';
+import { EMPTY_BYTES, encodeHex, HASH_SIZE, type Hex } from '../bytes.js';
+import { encodeListPrefix, encodeString, encodeStringPrefix } from './rlp.js';
+import { joinInScratch, sumSizes } from './scratch.js';
 import type { Task } from './task.js';
 
 // The first nibble of a hex-prefix path (Yellow Paper, appendix C).
@@ -27,9 +28,16 @@ export interface TrieNode {
   depth: number;
 }
 
-/** Returns one hexadecimal digit per nibble. */
+/** Returns the RLP of `index`, with one hexadecimal digit per nibble. */
 export function encodeKey(index: number): string {
-  return encodeHex(encodeInteger(index)).slice(2);
+  const digits = index.toString(16);
+  const padded = digits.length % 2 ? `0${digits}` : digits;
+  if (index > 0 && index < FIRST_LONG_INDEX) return padded;
+  return index === 0 ? '80' : `8${padded.length / 2}${padded}`;
+}
+
+function encodeScratchList(parts: Uint8Array[]): Uint8Array {
+  return joinInScratch([encodeListPrefix(sumSizes(parts)), ...parts]);
 }
 
 export class ListTrie {
@@ -45,7 +53,8 @@ export class ListTrie {
   *encodeNode(node: TrieNode, getValue: (index: number) => Value): Task<Uint8Array> {
     if (node.end - node.start > 1) return yield* this.encodeParent(node, (child) => this.encodeReference(child, getValue));
     const path = encodePath(LEAF_FLAG, this.getKey(node.start).slice(node.depth));
-    return encodeList([path, yield* resolveValue(getValue(this.getIndex(node.start)))].map(encodeString));
+    const value = yield* resolveValue(getValue(this.getIndex(node.start)));
+    return encodeScratchList([encodeStringPrefix(path), path, encodeStringPrefix(value), value]);
   }
 
   *encodeReference(node: TrieNode, getValue: (index: number) => Value): Task<Uint8Array> {
@@ -64,8 +73,10 @@ export class ListTrie {
       fields[parseInt(path.charAt(depth), 16)] = yield* getReference({ start, end, depth: depth + 1 });
       start = end;
     }
-    const branch = encodeList(fields);
-    return depth === node.depth ? branch : encodeList([encodeString(encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth))), yield* encodeReference(branch)]);
+    const branch = encodeScratchList(fields);
+    if (depth === node.depth) return branch;
+    const path = encodePath(EXTENSION_FLAG, firstKey.slice(node.depth, depth));
+    return encodeScratchList([encodeString(path), yield* encodeReference(branch)]);
   }
 
   private getKey(rank: number): string {
@@ -96,10 +107,12 @@ function* resolveValue(value: Value): Task<Uint8Array> {
 
 /** Returns Keccak-256 of `bytes`. */
 export function* hashBytes(bytes: Uint8Array): Task<Uint8Array> {
+  yield;
+  if (bytes.length <= HASH_STEP_SIZE) return keccak_256(bytes);
   const hash = keccak_256.create();
   for (let offset = 0; offset < bytes.length; offset += HASH_STEP_SIZE) {
-    yield;
     hash.update(bytes.subarray(offset, offset + HASH_STEP_SIZE));
+    yield;
   }
   return hash.digest();
 }
@@ -114,7 +127,9 @@ export function* encodeReference(encoded: Uint8Array): Task<Uint8Array> {
 }
 
 function encodePath(flag: number, nibbles: string): Uint8Array {
-  return decodeHex(nibbles.length % 2 ? `0x${flag + ODD_LENGTH_FLAG}${nibbles}` : `0x${flag}0${nibbles}`);
+  const digits = nibbles.length % 2 ? `${flag + ODD_LENGTH_FLAG}${nibbles}` : `${flag}0${nibbles}`;
+  // Chromium's `Uint8Array.fromHex` takes several times as long for so few bytes.
+  return new Uint8Array(digits.length / 2).map((_, index) => parseInt(digits.slice(2 * index, 2 * index + 2), 16));
 }
 
 export function decodePath(path: Uint8Array): { isLeaf: boolean; nibbles: string } {
