@@ -16,10 +16,15 @@ const (
 	// Above maxLossShare, the floor itself probably overflows a short queue or a policer.
 	// A weak radio loses 2%, and up to 8% by chance in 4 round trips.
 	maxLossShare = 0.12
-	// A path below maxNearRoundTrip has no cellular link. It starts with twice quic-go's
-	// initial window, which saves a round trip: three holders then fill a wifi link at once.
-	maxNearRoundTrip  = 60 * time.Millisecond
-	nearInitialWindow = 80_000
+	// A path below maxNearRoundTrip has no cellular link. A browser's first sample is up to 15 ms too long.
+	maxNearRoundTrip = 70 * time.Millisecond
+	// Such a path starts at nearInitialRate bytes per second, which fills the median uplink at once.
+	// Jitter ends quic-go's slow start early, so a smaller window would last for several round trips.
+	nearInitialRate = 2_500_000
+	// cellularInitialWindow is half a round trip faster than quic-go's 38 kB, and fits a cellular link with a short
+	// queue. It would overflow a weak link, whose round trip exceeds maxCellularRoundTrip.
+	cellularInitialWindow = 60_000
+	maxCellularRoundTrip  = 150 * time.Millisecond
 )
 
 // sendProgress is the state of a connection's sender at one time. The byte counts are cumulative.
@@ -37,11 +42,14 @@ type progressStep struct {
 
 // getInitialWindow returns the least window of a connection that has yet to send its first one, or else 0.
 func (p sendProgress) getInitialWindow() int64 {
-	isNear := p.minRoundTrip > 0 && p.minRoundTrip < maxNearRoundTrip
-	if isNear && p.lostBytes == 0 && p.ackedBytes < nearInitialWindow/2 {
-		return nearInitialWindow
+	size := int64(cellularInitialWindow)
+	if p.minRoundTrip < maxNearRoundTrip {
+		size = int64(nearInitialRate * p.minRoundTrip.Seconds())
 	}
-	return 0
+	if p.minRoundTrip >= maxCellularRoundTrip || p.lostBytes > 0 || p.ackedBytes >= size/2 {
+		return 0
+	}
+	return size
 }
 
 // windowFloor computes the least congestion window of a connection: the bytes that its path has recently

@@ -36,11 +36,12 @@ func TestWindowFloorFollowsDeliveryRate(t *testing.T) {
 	}
 }
 
-func TestOnlyNewNearConnectionsWithoutLossGetTheLargerInitialWindow(t *testing.T) {
+func TestOnlyNewConnectionsWithoutLossGetTheLargerInitialWindow(t *testing.T) {
 	const near = 40 * time.Millisecond
 	for progress, expected := range map[sendProgress]int64{
-		{minRoundTrip: near, ackedBytes: 3000}:   nearInitialWindow,
-		{minRoundTrip: 80 * time.Millisecond}:    0,
+		{minRoundTrip: near, ackedBytes: 3000}:   100_000,
+		{minRoundTrip: 80 * time.Millisecond}:    cellularInitialWindow,
+		{minRoundTrip: 180 * time.Millisecond}:   0,
 		{minRoundTrip: near, lostBytes: 1}:       0,
 		{minRoundTrip: near, ackedBytes: 50_000}: 0,
 		{}:                                       0,

@@ -43,7 +43,7 @@ func (h *windowHook) RecordEvent(event qlogwriter.Event) {
 		time:            time.Now(),
 		ackedBytes:      int64(stats.BytesSent-stats.BytesLost) - int64(metrics.BytesInFlight),
 		lostBytes:       int64(stats.BytesLost),
-		minRoundTrip:    stats.MinRTT,
+		minRoundTrip:    metrics.MinRTT, // It is 0 before the first sample, where that of stats is 100 ms.
 		latestRoundTrip: stats.LatestRTT,
 	}
 	floor := max(h.floor.updateSize(progress), progress.getInitialWindow())
