@@ -35,6 +35,8 @@ type Query struct {
 	NeedsWitnesses bool
 	// SpareCount further peers are then asked, without probes. It is for requests that start no lookup.
 	SpareCount int
+	// StartsNoLookup makes a hedge ask spare peers too, without probes, and for one token each.
+	StartsNoLookup bool
 	// OnStep, if set, is called before each decision about whom to ask.
 	OnStep func()
 	// ProgressTimeout, unless 0, ends the query after this long without progress, its own or that of a query that it waits behind.
@@ -171,8 +173,16 @@ func (o *Operation) reviewAttempts(ctx context.Context, now time.Time) {
 func (o *Operation) advanceRequests(ctx context.Context, now time.Time) {
 	overdueCount := len(slices.DeleteFunc(o.listAttempts(), func(a *attempt) bool { return !a.isOverdue }))
 	width := spareCount
+	extraCount := o.SpareCount
+	tokenCount := requestTokens
+	if o.StartsNoLookup {
+		tokenCount = 1
+		if overdueCount > 0 {
+			extraCount = spareCount
+		}
+	}
 	if o.answerCount < o.neededCount {
-		width = max(o.neededCount+o.SpareCount-o.answerCount, min(overdueCount, spareCount))
+		width = max(o.neededCount+extraCount-o.answerCount, min(overdueCount, spareCount))
 	}
 	missingCount := width + overdueCount - len(o.attempts)
 	if missingCount <= 0 {
@@ -187,7 +197,8 @@ func (o *Operation) advanceRequests(ctx context.Context, now time.Time) {
 		}
 	}
 	for _, peer := range o.selectPeers(overdueCount > 0, now) {
-		if missingCount == 0 || o.isStalled(now) && len(o.attempts) > 0 || o.freeCount == 0 && o.allowance.TakeTokens(requestTokens, requestTokens) == 0 {
+		if missingCount == 0 || o.isStalled(now) && len(o.attempts) > 0 ||
+			o.freeCount == 0 && o.allowance.TakeTokens(tokenCount, tokenCount) == 0 {
 			break
 		}
 		if o.SizeLimit > MaxControlSize { // A far peer would still send the whole payload.
@@ -208,6 +219,9 @@ func (o *Operation) advanceRequests(ctx context.Context, now time.Time) {
 // are few, so an extra request waits for the probe of a peer that may be dead.
 func (o *Operation) selectPeers(isHedge bool, now time.Time) []*Peer {
 	candidates := o.listCandidates(now)
+	if isHedge && o.StartsNoLookup {
+		return slices.DeleteFunc(candidates, func(peer *Peer) bool { return peer.isSilent(now) })
+	}
 	live := slices.DeleteFunc(slices.Clone(candidates), func(peer *Peer) bool { return peer.isSilent(now) || !peer.isLive(o.startedAt) })
 	awaitsProbe := slices.ContainsFunc(candidates, func(peer *Peer) bool { return !o.getHistory(peer).wasProbed || peer.isProbed() })
 	// While one request tries a peer of unknown distance, concurrent ones wait for the probes. Otherwise most would be sent twice.

@@ -70,7 +70,7 @@ func (w *witnessSet) runQuery(ctx context.Context, quorum int) error {
 	}
 	return w.page.pool.RunQuery(ctx, gatewayclient.Query{
 		Path: "/v1/checkpoint", SizeLimit: gatewayclient.MaxControlSize,
-		NeedsWitnesses: true, ProgressTimeout: client.DefaultTimeout,
+		NeedsWitnesses: true, StartsNoLookup: true, ProgressTimeout: client.DefaultTimeout,
 		Accept: func(url string, response gatewayclient.Response) (isFinal bool, err error) {
 			response.Status = http.StatusAccepted // It has no piece.
 			seen := newEvidence()

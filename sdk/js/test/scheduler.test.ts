@@ -8,10 +8,12 @@ import type { Action, Event, Failure } from '../src/mesh/events.js';
 import { FetchClock } from '../src/mesh/fetch-clock.js';
 import { Peer } from '../src/mesh/peer.js';
 import { PeerTable } from '../src/mesh/peer-table.js';
-import { QueryState } from '../src/mesh/query-state.js';
+import { type QueryLimits, QueryState } from '../src/mesh/query-state.js';
 import { Scheduler } from '../src/mesh/scheduler.js';
 
-/** Runs one query for a payload, and logs the actions. Peers whose name starts with `entry` use HTTP. */
+const PAYLOAD_LIMITS = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, hasPayload: true };
+
+/** Runs one query at a time, and logs the actions. Peers whose name starts with `entry` use HTTP. */
 class Script {
   readonly log: string[] = [];
   readonly #peers = new Map<string, Peer>();
@@ -19,7 +21,7 @@ class Script {
   #query!: QueryState;
   #now = 0;
 
-  constructor(roundTripsMs: Record<string, number>) {
+  constructor(roundTripsMs: Record<string, number>, private readonly limits: QueryLimits = PAYLOAD_LIMITS) {
     for (const [url, roundTripMs] of Object.entries(roundTripsMs)) {
       const transport: Transport = url.startsWith('entry') ? 'http' : 'webtransport';
       const peer = new Peer({ url, transport, sendRequest: () => assert.fail('the scheduler has done I/O') });
@@ -55,6 +57,13 @@ class Script {
     return this;
   }
 
+  answer(...urls: string[]): this {
+    for (const url of urls) {
+      this.#applyEvent({ type: 'answered', query: this.#query, attempt: this.#getAttempt(url), status: 200 });
+    }
+    return this;
+  }
+
   refer(url: string): this {
     return this.#applyEvent({ type: 'referred', query: this.#query, attempt: this.#getAttempt(url) });
   }
@@ -64,8 +73,7 @@ class Script {
   }
 
   #startQuery(): this {
-    const limits = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, hasPayload: true };
-    this.#query = new QueryState(this.#scheduler, limits, new FetchClock(this.#now), this.#now);
+    this.#query = new QueryState(this.#scheduler, this.limits, new FetchClock(this.#now), this.#now);
     return this.#applyEvent({ type: 'started', query: this.#query });
   }
 
@@ -133,4 +141,15 @@ test('peers that withhold get 3 paid hedges, and then one request for each backo
   const script = new Script(peers).advanceTo(40).answerProbes(...Object.keys(peers)).advanceTo(9000);
   const askTimes = script.log.filter((line) => line.includes('ask')).map((line) => parseInt(line));
   assert.deepEqual(askTimes, [0, 440, 880, 880, 2120, 3720, 5720, 7720]);
+});
+
+test('a silent witness is replaced by three peers at once, and silent peers cost at most 9 tokens', () => {
+  const entries = Object.fromEntries(Array.from({ length: 16 }, (_, index) => [`entry-${index}`, 50 + index]));
+  const limits = { timeoutMs: 10_000, initialWidth: 3, witnessCount: 3, startsNoLookup: true };
+  const script = new Script({ ...NEAR_SESSIONS, ...entries }, limits).advanceTo(44).answerProbes('b', 'c');
+  const listAskTimes = (): number[] => script.log.filter((line) => line.includes('ask')).map((line) => parseInt(line));
+  script.answer('b', 'c').advanceTo(100);
+  assert.deepEqual(listAskTimes(), [0, 0, 0, 80, 80, 80]);
+  script.advanceTo(1000);
+  assert.equal(listAskTimes().length, 3 + 1 + 9); // A prompt answer earns one free request.
 });

@@ -33,8 +33,9 @@ export class Allowance {
     this.neededCount = Math.max(this.neededCount, count);
   }
 
-  takeRequest(): boolean {
-    const cost = this.freeCount > 0 ? 0 : REQUEST_TOKENS;
+  takeRequest(startsNoLookup = false): boolean {
+    const price = startsNoLookup ? 1 : REQUEST_TOKENS;
+    const cost = this.freeCount > 0 ? 0 : price;
     if (cost > Math.min(this.budget.tokenCount, MAX_FETCH_TOKENS - this.#spentCount)) return false;
     this.freeCount = Math.max(this.freeCount - 1, 0);
     this.budget.tokenCount -= cost;

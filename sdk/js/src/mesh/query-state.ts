@@ -36,6 +36,8 @@ export interface QueryLimits {
   /** Makes the query a long poll, whose answer is due after this long. It waits at up to `witnessCount` live peers. */
   holdMs?: number;
   hasPayload?: boolean;
+  /** Set if a request costs its peer as little as a probe. A hedge then asks spare peers too, and awaits no probe. */
+  startsNoLookup?: boolean;
 }
 
 /** The state that all queries of a client share. */
@@ -221,7 +223,8 @@ export class QueryState {
     const attempts = [...this.attempts.values()];
     const overdueCount = attempts.filter(({ isOverdue }) => isOverdue).length;
     const unansweredCount = this.#allowance.neededCount - this.#answerCount;
-    const width = unansweredCount > 0 ? Math.max(unansweredCount, Math.min(overdueCount, SPARE_COUNT)) : SPARE_COUNT;
+    const askedCount = unansweredCount + (this.limits.startsNoLookup && overdueCount > 0 ? SPARE_COUNT : 0);
+    const width = unansweredCount > 0 ? Math.max(askedCount, Math.min(overdueCount, SPARE_COUNT)) : SPARE_COUNT;
     // A late checkpoint must not send every tab to the entry nodes.
     const waitingCount = attempts.filter(({ isOverdue, peer }) => !isOverdue || peer.isLive(this.#dueTime)).length;
     const maxCount = this.#isLongPoll ? this.limits.witnessCount - waitingCount : Infinity;
@@ -232,7 +235,7 @@ export class QueryState {
       this.#asked.clear();
     }
     for (const peer of this.#selectPeers(now, overdueCount > 0).slice(0, missingCount)) {
-      if (!this.#allowance.takeRequest()) break;
+      if (!this.#allowance.takeRequest(this.limits.startsNoLookup)) break;
       this.#askPeer(now, peer, Math.max(now, this.#dueTime));
       missingCount--;
     }
@@ -253,6 +256,7 @@ export class QueryState {
   /** Returns the candidates that may be asked now. Tokens are few, so an extra request first awaits a peer's probe. */
   #selectPeers(now: number, isHedge: boolean): Peer[] {
     const candidates = this.#listCandidates(now);
+    if (isHedge && this.limits.startsNoLookup) return candidates.filter((peer) => !peer.isSilent(now));
     // While one request tries a peer of unknown distance, concurrent ones wait. Otherwise most would be sent twice.
     const mustWait = candidates[0]?.roundTripMs === undefined && candidates.some(({ activeCount }) => activeCount > 0);
     if (now < this.#dueTime || (this.#allowance.freeCount > 0 && !isHedge && !mustWait)) return candidates;

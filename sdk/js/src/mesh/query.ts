@@ -83,7 +83,10 @@ export class QueryBuilder {
   }
 
   buildCheckpointQuery<T>(anchor: Anchor, decide: (observations: Observations) => T | undefined, onTrace: Observer, evidence?: Evidence): Query<T> {
-    return { ...this.#buildQuery(anchor, undefined, decide, onTrace, evidence), description: 'checkpoint', path: '/v1/checkpoint', initialWidth: this.minWitnessCount };
+    return {
+      ...this.#buildQuery(anchor, undefined, decide, onTrace, evidence),
+      description: 'checkpoint', path: '/v1/checkpoint', initialWidth: this.minWitnessCount, startsNoLookup: true,
+    };
   }
 
   /** Waits for the last header of a checkpoint that is dated after `knownTime`. It asks every session, or else one entry node. */
