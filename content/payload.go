@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/base/compression"
@@ -19,27 +20,36 @@ const maxReservedSize = 8 << 20
 // EncodeBlockPayload returns the payload of KindBlock: the manifests of the body
 // and of the receipts, then the segments of each.
 func EncodeBlockPayload(block ledger.Block) []byte {
-	return encodePieces(block, ledger.Transactions.SplitPiece, ledger.Receipts.SplitPiece)
+	return encodePieces(block, ledger.Transactions.SplitPiece, ledger.Receipts.SplitPiece, nil)
 }
 
-// ReencodeBlockPayload returns the result of EncodeBlockPayload, faster, for the
-// block that the verification of a KindBlock payload has yielded.
+// ReencodeBlockPayload returns the result of EncodeBlockPayload, faster, for the block that the
+// verification of a KindBlock payload has yielded. That is verifiedPayload itself if they are equal.
 func ReencodeBlockPayload(block ledger.Block, verifiedPayload []byte) ([]byte, error) {
 	manifest, err := ParseManifest(KindBlock, verifiedPayload)
 	if err != nil {
 		return nil, err
 	}
-	return encodePieces(block, manifest.layouts[0].SplitVerifiedPiece, manifest.layouts[1].SplitVerifiedPiece), nil
+	splitBody, splitReceipts := manifest.layouts[0].SplitVerifiedPiece, manifest.layouts[1].SplitVerifiedPiece
+	return encodePieces(block, splitBody, splitReceipts, verifiedPayload), nil
 }
 
 type splitFunc func(piece []byte) (ledger.Outline, [][]byte)
 
-func encodePieces(block ledger.Block, splitBody, splitReceipts splitFunc) []byte {
-	capacity := computeMaxCompressedSize(min(len(block.Body)+len(block.Receipts), maxReservedSize))
-	segments := bytes.NewBuffer(make([]byte, 0, capacity))
-	bodyManifest := compressPiece(segments, splitBody, block.Body)
-	receiptsManifest := compressPiece(segments, splitReceipts, block.Receipts)
-	return bytes.Join([][]byte{bodyManifest, receiptsManifest, segments.Bytes()}, nil)
+var segmentBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// encodePieces returns expected, without a copy, if that equals the result.
+func encodePieces(block ledger.Block, splitBody, splitReceipts splitFunc, expected []byte) []byte {
+	segments := segmentBuffers.Get().(*bytes.Buffer)
+	defer segmentBuffers.Put(segments)
+	segments.Reset()
+	segments.Grow(computeMaxCompressedSize(min(len(block.Body)+len(block.Receipts), maxReservedSize)))
+	manifests := compressPiece(segments, splitBody, block.Body)
+	manifests = append(manifests, compressPiece(segments, splitReceipts, block.Receipts)...)
+	if rest, hasPrefix := bytes.CutPrefix(expected, manifests); hasPrefix && bytes.Equal(rest, segments.Bytes()) {
+		return expected
+	}
+	return bytes.Join([][]byte{manifests, segments.Bytes()}, nil)
 }
 
 // compressPiece writes the segments of piece to output, and returns its manifest.
