@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"net/netip"
+	"os"
 	"time"
 )
 
@@ -11,7 +12,16 @@ import (
 const (
 	progressQuantum = 16 << 10
 	progressTimeout = 5 * time.Second
+	// progressCheckInterval is the resolution of progressTimeout for a ResumableWriter.
+	progressCheckInterval = 250 * time.Millisecond
 )
+
+// ResumableWriter is a Stream that can interrupt a write. It gets whole grants in place of progressQuantum
+// bytes at a time, because each write ends in a short packet, and so in a system call and a wakeup of the peer.
+type ResumableWriter interface {
+	// WriteFor returns a short count without an error once duration has passed.
+	WriteFor(data []byte, duration time.Duration) (int, error)
+}
 
 // Throttle blocks until some of byteCount bytes may be sent to the peer at to, and returns their number.
 type Throttle func(ctx context.Context, to netip.AddrPort, byteCount int) (grantedCount int, err error)
@@ -58,16 +68,28 @@ func (s *progressStream) Write(data []byte) (written int, err error) {
 			}
 			grantedEnd += grantedCount
 		}
-		if written == quantumEnd {
+		if written >= quantumEnd {
 			quantumEnd, timeLeft = written+progressQuantum, progressTimeout
 		}
 		deadline := time.Now().Add(timeLeft)
 		_ = s.SetDeadline(deadline)
-		count, err := s.Stream.Write(data[written:min(grantedEnd, quantumEnd)])
+		count, err := s.writePrefix(data[written:grantedEnd], quantumEnd-written, timeLeft)
 		written, timeLeft = written+count, time.Until(deadline)
 		if err != nil {
 			return written, err
 		}
 	}
 	return written, nil
+}
+
+// writePrefix writes a part of data, and fails if timeLeft passes before requiredCount bytes.
+func (s *progressStream) writePrefix(data []byte, requiredCount int, timeLeft time.Duration) (int, error) {
+	writer, isResumable := s.Stream.(ResumableWriter)
+	if !isResumable {
+		return s.Stream.Write(data[:min(len(data), requiredCount)])
+	}
+	if timeLeft <= 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return writer.WriteFor(data, min(timeLeft, progressCheckInterval))
 }

@@ -109,7 +109,7 @@ func (s *Streams) Open(ctx context.Context, peer wire.Contact, request wire.Requ
 		}
 	})
 	_ = stream.SetDeadline(time.Now().Add(streamRequestTimeout))
-	if err := wire.WriteMessage(stream, request); err != nil {
+	if err := wire.WriteMessage(pacingWriter{stream}, request); err != nil {
 		_ = stream.Close()
 		return nil, err
 	}
@@ -208,6 +208,16 @@ func (s *quicStream) Read(buffer []byte) (int, error) {
 func (s *quicStream) Write(data []byte) (int, error) {
 	count, err := s.Stream.Write(data)
 	return count, convertBusyError(err)
+}
+
+// WriteFor implements transport.ResumableWriter.
+func (s *quicStream) WriteFor(data []byte, duration time.Duration) (int, error) {
+	_ = s.SetWriteDeadline(time.Now().Add(duration))
+	count, err := s.Write(data)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		err = nil
+	}
+	return count, err
 }
 
 // convertBusyError returns ErrBusy if err reports a peer's limit on streams or connections, and otherwise err.

@@ -55,7 +55,14 @@ func (h *windowHook) RecordEvent(event qlogwriter.Event) {
 // setCongestionWindow depends on the layout of quic-go, whose version go.mod pins, and
 // TestBrowserConnectionFillsLossyLink fails if that changes. A path migration replaces the controller.
 func setCongestionWindow(conn *quic.Conn, size int64) {
+	makeSettable(getCongestionController(conn).FieldByName("congestionWindow")).SetInt(size)
+}
+
+func getCongestionController(conn *quic.Conn) reflect.Value {
 	handler := reflect.ValueOf(conn).Elem().FieldByName("sentPacketHandler").Elem().Elem()
-	window := handler.FieldByName("congestion").Elem().Elem().FieldByName("congestionWindow")
-	reflect.NewAt(window.Type(), window.Addr().UnsafePointer()).Elem().SetInt(size)
+	return handler.FieldByName("congestion").Elem().Elem()
+}
+
+func makeSettable(field reflect.Value) reflect.Value {
+	return reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Elem()
 }

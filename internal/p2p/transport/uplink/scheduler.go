@@ -38,6 +38,8 @@ const (
 	// batchTime is the length of one host's turn, and of the burst that an idle
 	// uplink saves up. Shorter turns cost more system calls and wakeups.
 	batchTime = 8 * time.Millisecond
+	// streamBurstTime fills a batch of the socket at 20 Mbit/s, and is half of the shortest common queue of a modem.
+	streamBurstTime = 3 * batchTime
 	// Further hosts share the time of turnsPerRound turns, so that no receiver takes the gap for a loss.
 	turnsPerRound = 4
 	// replyAdvance is how far ahead of the pace a short reply may leave: past one batch and a few other replies.
@@ -56,7 +58,9 @@ type transfer struct {
 	offset, size int
 	// isSingleBatch ends the transfer after its first batch.
 	isSingleBatch bool
-	pacing        Pacing
+	// isBurst makes each batch up to streamBurstTime long, however many hosts wait.
+	isBurst bool
+	pacing  Pacing
 	// pacedQueue is set if the transfer is one burst of a paced one.
 	pacedQueue *pacedQueue
 
@@ -268,7 +272,9 @@ func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 	f := c.order[0]
 	head := f.transfers[0]
 	due := batch{transfer: head, offset: head.offset, size: head.size - head.offset}
-	if priority != PriorityReply {
+	if head.isBurst {
+		due.size = min(due.size, max(1, int(rate*streamBurstTime.Seconds())/datagramBytes)*transport.FragmentSize)
+	} else if priority != PriorityReply {
 		due.size = min(due.size, (quantum-f.turnBytes+datagramBytes-1)/datagramBytes*transport.FragmentSize)
 	}
 	f.turnBytes += transport.CountReplyBytes(due.size)

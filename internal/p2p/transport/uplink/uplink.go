@@ -114,9 +114,19 @@ func (u *Uplink) CancelReplies(to netip.AddrPort, priority Priority, isCanceled 
 
 // NewThrottle returns the throttle of the streams of priority. Their overhead per packet is about that of a reply.
 func (u *Uplink) NewThrottle(priority Priority) transport.Throttle {
+	return u.newThrottle(priority, false)
+}
+
+// NewBurstThrottle is NewThrottle with grants of streamBurstTime. They take less CPU, and delay other data by that time.
+func (u *Uplink) NewBurstThrottle(priority Priority) transport.Throttle {
+	return u.newThrottle(priority, true)
+}
+
+func (u *Uplink) newThrottle(priority Priority, isBurst bool) transport.Throttle {
 	return func(ctx context.Context, to netip.AddrPort, byteCount int) (grantedCount int, err error) {
 		granted := make(chan int, 1)
-		waiting := &transfer{priority: priority, size: byteCount, isSingleBatch: true, write: func(_, size int) { granted <- size }}
+		waiting := &transfer{priority: priority, size: byteCount, isSingleBatch: true, isBurst: isBurst}
+		waiting.write = func(_, size int) { granted <- size }
 		u.submitTransfer(to, waiting)
 		select {
 		case grantedCount = <-granted:
