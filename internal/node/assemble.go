@@ -123,6 +123,7 @@ func (n *node) buildMaintenance() {
 		Streams: n.streams, NetworkID: n.config.Network.ID, GetTile: n.archive.Keeper.GetRetainedTile,
 		Throttle: n.uplink.NewThrottle(uplink.PriorityBackground), UrgentThrottle: n.uplink.NewThrottle(uplink.PriorityFill),
 	}
+	n.receiver.Forwarder = n.buildForwarder(*sender)
 	n.repairer = repair.New(repair.Node{
 		Self: n.self, Network: n.config.Network, Archive: n.archive, Table: n.table, Prober: n.prober, Endpoint: n.endpoint, Logger: n.logger,
 		Sender: sender, GetStatus: n.GetStatus, LookUpPeers: n.lookUpPeers, Reject: n.penalties.newRejecter(reasonStorage),

@@ -242,6 +242,8 @@ func (h *handler) HandleStream(request wire.Request, stream transport.Stream) {
 		} else if errors.Is(err, wire.ErrMalformed) {
 			h.counters.MalformedMessages.Add(1)
 		}
+	case *wire.Forward:
+		_ = h.receiver.Forwarder.ServeForward(ctx, message, stream) // Only the requester needs the result.
 	case *wire.GetState:
 		_ = wire.WriteMessage(transport.EnforceProgress(ctx, stream, h.uplink.NewThrottle(uplink.PriorityBackground)), h.archive.Keeper.BuildReply(message, true))
 	case *wire.OfferPages:

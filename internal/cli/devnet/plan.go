@@ -41,8 +41,9 @@ func (s *settings) planServices() []Process {
 	bridgeAddress := s.Addresses.getAddress(bridgeSlot)
 	rpcAddress, rpcMetricsAddress := s.Addresses.getAddress(rpcSlot), s.Addresses.getAddress(rpcMetricsSlot)
 	services = append(services,
+		// On one machine the bridge's upload is free, and forwarding only takes more CPU.
 		s.planProcess(RoleBridge, 0, bridgeAddress, bridgeAddress,
-			append([]string{"--metrics-listen", bridgeAddress.String()}, sourceArguments...)),
+			append([]string{"--metrics-listen", bridgeAddress.String(), "--forward=false"}, sourceArguments...)),
 		s.planProcess(RoleRPC, 0, rpcAddress, rpcMetricsAddress,
 			[]string{"--listen", rpcAddress.String(), "--metrics-listen", rpcMetricsAddress.String()}))
 	if s.Options.HasMonitor {

@@ -82,6 +82,7 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeWatchHead:    func() Request { return new(WatchHead) },
 	typeGetShards:    func() Request { return new(GetShards) },
 	typeOfferShards:  func() Request { return new(OfferShards) },
+	typeForward:      func() Request { return new(Forward) },
 
 	typeGetRecentHeaders: func() Request { return new(GetRecentHeaders) },
 	typeWatchSlot:        func() Request { return new(WatchSlot) },

@@ -99,6 +99,8 @@ type OfferItem struct {
 	IsLastResort bool `rlp:"optional"`
 	// IsRestoring means that the record was saved and needs this copy to be saved again, or that it has lost all copies but the sender's.
 	IsRestoring bool `rlp:"optional"`
+	// IsForwardable announces Forward requests for the record. It applies only with Offer.IsPublished.
+	IsForwardable bool `rlp:"optional"`
 }
 
 // Offer opens a stream that places records on a node:
@@ -153,4 +155,6 @@ type OfferReply struct {
 	BaseRoot ledger.Hash `rlp:"optional"`
 	// AcceptsLargeReceipts is false for a node of the fourth release, which abandons an offer at receipts above ledger.MaxPieceSize.
 	AcceptsLargeReceipts bool `rlp:"optional"`
+	// CanForward is true if the node currently serves Forward. A node of e161c7d omits it.
+	CanForward bool `rlp:"optional"`
 }

@@ -48,11 +48,12 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		new(GetShards), new(OfferShards), new(ShardStatus), &GetRange{BurstLength: 1, BurstMicroseconds: 1, ItemIndex: 1},
 		&GetBucket{Prefix: []byte{0}}, &BucketReply{Contacts: contacts}, new(ListRuns), new(Runs), new(OfferRun),
 		new(PageInventory), new(OfferPages), new(HeldPages),
+		&Forward{Recipient: testContact}, &ForwardReply{Confirmation: &Confirmation{Status: status}},
 		&CompareRanges{Ranges: make([]RangeSummary, 1)}, &RangeResults{Status: status},
 		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{LeaseVersion: 1, AbsenceProof: []byte{1}}},
-		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: &Changes{Occupancy: new(OccupancyMap)}}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true}, {IsLastResort: true, IsRestoring: true}}, HasStatement: true}, &OfferReply{Status: status, AcceptsLargeReceipts: true, BaseRoot: ledger.Hash{1}},
+		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: &Changes{Occupancy: new(OccupancyMap)}}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true, IsForwardable: true}, {IsLastResort: true, IsRestoring: true, IsForwardable: true}}, HasStatement: true}, &OfferReply{Status: status, AcceptsLargeReceipts: true, CanForward: true, BaseRoot: ledger.Hash{1}},
 	} {
 		original, _ := rlp.EncodeToBytes(message)
 		decodeTree := func() (tree any) {

@@ -38,6 +38,7 @@ func listLimitedMessages(excess int) []any {
 		&CompareRanges{Ranges: []RangeSummary{{Count: MaxComparedCount}, {Count: uint16(excess)}}},
 		&Challenge{IDs: make([]content.ID, MaxChallengeCount+excess)},
 		&Offer{Items: make([]OfferItem, MaxOfferCount+excess)},
+		&Forward{Recipient: testContact, Items: make([]OfferItem, MaxOfferCount+excess)},
 		&Offer{Items: []OfferItem{{Size: uint32(MaxRecordSize + excess)}}},
 		&Nodes{Contacts: slices.Repeat([]Contact{testContact}, MaxNodeCount+excess)},
 		&GetReply{Contacts: slices.Repeat([]Contact{testContact}, MaxReferralCount+excess)},

@@ -64,6 +64,8 @@ type Config struct {
 	// ExpectedNodeCount, unless it is 0, replaces the size of the mesh that the
 	// bridge and the nodes remember. It ends StateCutOff after a lasting loss.
 	ExpectedNodeCount int
+	// Forwards makes two owners of each backfill record pass it on to the others.
+	Forwards bool
 	// MetricsListen is the TCP address of /metrics and /status, or empty.
 	MetricsListen string
 	// Progress, if set, receives progress lines.

@@ -23,7 +23,7 @@ func (f *fixture) addCrowd(id content.ID, radius uint64, configureNode func(*fak
 	for range 300 {
 		node := &fakeNode{
 			Contact: f.nodes[0].Contact, status: wire.Status{Radius: placement.MaxRadius, CoreRadius: placement.MaxRadius},
-			outcome: replication.OutcomeConfirmed, held: map[content.ID]bool{},
+			outcome: replication.OutcomeConfirmed, held: map[content.ID]bool{}, permits: map[content.ID]bool{},
 		}
 		node.Position = id.Position() ^ random.Uint64N(radius)
 		configureNode(node)

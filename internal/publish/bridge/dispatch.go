@@ -5,7 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -35,7 +39,7 @@ func (b *bridge) runScheduler(ctx context.Context) error {
 	}
 	d := &dispatcher{
 		bridge: b, scheduler: newScheduler(b.Network.SubnetLimits),
-		results: make(chan transferResult, maxTransferCount*int(priorityCount)),
+		results: make(chan transferResult, maxTransferCount*int(priorityForwarded)+maxForwardCount),
 		current: current, pollResults: make(chan bool, 1),
 	}
 	defer d.requests.Wait()
@@ -130,13 +134,48 @@ func (d *dispatcher) sendOffers(ctx context.Context) {
 		offerContext, cancel := context.WithCancel(ctx)
 		started.cancel = cancel
 		contact, state := started.peer.Contact, d.state
+		sendOffer := func() (replication.Result, error) { return d.offerItems(offerContext, contact, state, started.items) }
+		if started.forwarder != nil {
+			forwarder := started.forwarder.Contact
+			sendOffer = func() (replication.Result, error) {
+				return d.forwardItems(offerContext, forwarder, contact, started.items, started.timeout)
+			}
+		}
 		d.requests.Go(func() {
 			defer cancel()
-			result, err := d.offerItems(offerContext, contact, state, started.items)
+			result, err := sendOffer()
 			if err != nil {
 				d.Logger.Debug("offer failed", "peer", contact, "record_count", len(started.items), "error", err)
 			}
 			d.results <- transferResult{started, result, err}
 		})
 	}
+}
+
+// forwardItems has forwarder offer items to recipient. It also pings recipient, because a relayed proof shows
+// only a key, and the subnet limits count addresses. The error and the status are those of the ping.
+func (b *bridge) forwardItems(
+	ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item, timeout time.Duration,
+) (replication.Result, error) {
+	result := replication.Result{Outcomes: make([]replication.Outcome, len(items))}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		result.Status, err = b.mesh.PingNode(ctx, recipient)
+		return err
+	})
+	forwardContext, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	isConfirmed, err := b.mesh.RequestForward(forwardContext, forwarder, recipient, items)
+	if err != nil {
+		b.Logger.Debug("forwarding failed", "forwarder", forwarder, "peer", recipient, "error", err)
+	}
+	for index := range isConfirmed {
+		if isConfirmed[index] {
+			result.Outcomes[index] = replication.OutcomeConfirmed
+		}
+	}
+	if err := group.Wait(); err != nil {
+		return replication.Result{}, err
+	}
+	return result, nil
 }

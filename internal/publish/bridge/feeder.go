@@ -138,8 +138,9 @@ func (f *feeder) submitRecord(ctx context.Context, described descriptor) error {
 	}
 	submitted := &task{
 		item: item, position: described.position, priority: f.priority, isRevoked: described.isRevoked.Load,
-		onSaved: func() { f.tracker.markSaved(described.claim) },
-		onSent:  func() { f.tracker.markSent(described.claim) },
+		isForwarded: f.priority == priorityBackfill && f.Forwards,
+		onSaved:     func() { f.tracker.markSaved(described.claim) },
+		onSent:      func() { f.tracker.markSent(described.claim) },
 		onFinished: func() {
 			f.tracker.finishClaim(described.claim)
 			f.memory.Release(weight)

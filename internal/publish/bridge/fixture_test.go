@@ -51,6 +51,9 @@ type fakeNode struct {
 	staleSize uint64
 	// An unreachable node times out, and an unlisted one is in no crawl.
 	isUnreachable, isUnlisted bool
+	// forwarding is how the node answers RequestForward for the records in permits.
+	forwarding forwardingBehavior
+	permits    map[content.ID]bool
 }
 
 // fixture is an in-memory mesh for use in a synctest bubble. It has no signer
@@ -68,6 +71,8 @@ type fixture struct {
 	resumeTime time.Time
 	// requiresMeshState makes nodes skip the records that state does not commit to.
 	requiresMeshState bool
+	// uploadedCount is the copies that nodes have stored from a bridge itself.
+	uploadedCount int
 }
 
 func newFixture(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fixture {
@@ -92,6 +97,7 @@ func (f *fixture) addNodes(count int) {
 		f.nodes = append(f.nodes, &fakeNode{
 			Contact: wire.NewContact(key, netip.MustParseAddrPort("127.0.0.1:9000")), status: wire.Status{Radius: placement.MaxRadius},
 			latency: 100 * time.Millisecond, outcome: replication.OutcomeConfirmed, held: map[content.ID]bool{},
+			permits: map[content.ID]bool{},
 		})
 	}
 	for _, node := range f.nodes {
@@ -187,6 +193,22 @@ func (*fixture) OfferShards(context.Context, wire.Contact, *commitment.Index, []
 }
 
 func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
+	result, err := f.deliverItems(ctx, peer, state, items)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	node := f.findNode(peer)
+	result.CanForward = node.forwarding != forwardingUnsupported
+	for index, outcome := range result.Outcomes {
+		if offered := items[index].Describe(); outcome == replication.OutcomeConfirmed && !result.WasHeld[index] {
+			node.permits[offered.ID] = offered.IsForwardable && result.CanForward
+			f.uploadedCount++
+		}
+	}
+	return result, err
+}
+
+// deliverItems is an offer from a bridge or from a forwarder.
+func (f *fixture) deliverItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
 	f.mutex.Lock()
 	node := f.findNode(peer)
 	latency, wasUnreachable := max(node.latency, time.Until(f.resumeTime)), node.isUnreachable
@@ -224,6 +246,7 @@ func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *comm
 			outcome = replication.OutcomeRetry
 		}
 		result.Outcomes = append(result.Outcomes, outcome)
+		result.WasHeld = append(result.WasHeld, node.held[item.Describe().ID])
 		if outcome == replication.OutcomeConfirmed {
 			result.RequestedBytes += len(encoded)
 			node.held[item.Describe().ID] = true

@@ -53,7 +53,7 @@ func (h *hedging) selectOverdue(transfers map[*transfer]struct{}, now time.Time)
 	delay := h.computeDelay()
 	for active := range transfers {
 		age := now.Sub(active.startTime)
-		if active.isStalled || active.isDiscarded || age < delay {
+		if active.isStalled || active.isDiscarded || active.forwarder != nil || age < delay {
 			continue
 		}
 		isConfirmedElsewhere := func(carried *task) bool { return carried.isConfirmed() && now.Sub(carried.confirmedTime) >= age/2 }

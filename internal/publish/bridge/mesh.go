@@ -37,6 +37,7 @@ type mesh interface {
 	FetchTile(ctx context.Context, index uint64) ([]commitment.Hash, error)
 	FetchBlock(ctx context.Context, hash ledger.Hash) (ledger.Block, error)
 	OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error)
+	RequestForward(ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item) ([]bool, error)
 	ProbeShards(ctx context.Context, peers []wire.Contact) []statesync.ShardReport
 	OfferShards(ctx context.Context, peer wire.Contact, index *commitment.Index, shards []uint8) error
 }
@@ -121,6 +122,11 @@ func (m *remoteMesh) OfferItems(ctx context.Context, peer wire.Contact, state *c
 	slot := m.acquireSlot(peer)
 	defer m.releaseSlot(peer, slot)
 	return m.senders[(peer.Position+slot)%socketCount].Offer(ctx, peer, state, items, true)
+}
+
+// RequestForward uses the connection of the first slot of forwarder.
+func (m *remoteMesh) RequestForward(ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item) ([]bool, error) {
+	return m.senders[forwarder.Position%socketCount].RequestForward(ctx, forwarder, recipient, items)
 }
 
 // acquireSlot returns the lowest free slot of peer.

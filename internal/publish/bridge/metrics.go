@@ -23,6 +23,7 @@ var outcomeLabels = map[replication.Outcome]string{
 type metrics struct {
 	registry           *prometheus.Registry
 	offers, copies     *prometheus.CounterVec
+	forwardedCopies    *prometheus.CounterVec
 	offerSeconds       prometheus.Histogram
 	checkpointFailures prometheus.Counter
 }
@@ -38,9 +39,12 @@ func newMetrics(getStatus func() Status, traffic *transport.Counters) *metrics {
 	factory.NewCounterFunc(prometheus.CounterOpts{Name: "received_bytes_total", Help: "UDP bytes received, with IP headers."},
 		func() float64 { return float64(traffic.ReceivedBytes.Load()) })
 	return &metrics{
-		registry:           registry,
-		offers:             factory.NewCounterVec(prometheus.CounterOpts{Name: "offers_total", Help: "Batches offered, by result."}, []string{"result"}),
-		copies:             factory.NewCounterVec(prometheus.CounterOpts{Name: "copies_total", Help: "Records in answered offers, by outcome."}, []string{"outcome"}),
+		registry: registry,
+		offers:   factory.NewCounterVec(prometheus.CounterOpts{Name: "offers_total", Help: "Batches offered, by result."}, []string{"result"}),
+		copies:   factory.NewCounterVec(prometheus.CounterOpts{Name: "copies_total", Help: "Records in answered offers, by outcome."}, []string{"outcome"}),
+		forwardedCopies: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "forwarded_copies_total", Help: "Records that owners were asked to pass on, by outcome.",
+		}, []string{"outcome"}),
 		offerSeconds:       factory.NewHistogram(prometheus.HistogramOpts{Name: "offer_duration_seconds", Help: "Time from an offer to its confirmation."}),
 		checkpointFailures: factory.NewCounter(prometheus.CounterOpts{Name: "checkpoint_failures_total", Help: "Collections that yielded no checkpoint."}),
 	}
@@ -69,6 +73,12 @@ func registerStatusGauges(factory promauto.Factory, getStatus func() Status) {
 }
 
 func (m *metrics) countTransfer(result transferResult) {
+	if result.forwarder != nil {
+		for _, outcome := range result.Outcomes {
+			m.forwardedCopies.WithLabelValues(outcomeLabels[outcome]).Inc()
+		}
+		return
+	}
 	label := "answered"
 	switch {
 	case errors.Is(result.err, record.ErrInvalidConfirmation):

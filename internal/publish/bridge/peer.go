@@ -33,6 +33,7 @@ type peer struct {
 	suspension time.Duration
 	// lastTransferTime is when a transfer last started or ended.
 	lastTransferTime time.Time
+	forwarder        forwarderState
 }
 
 func (p *peer) hasTransfers() bool {
@@ -70,10 +71,13 @@ func (q *queue) removeFirst() *copyAttempt {
 	return attempt
 }
 
-func (q *queue) isReady(now time.Time) bool {
+func (q *queue) isReady(level priority, now time.Time) bool {
 	isFull := len(q.copies) >= wire.MaxOfferCount || q.byteCount >= replication.MaxBatchSize
 	if len(q.copies) == 0 || q.transferCount == transfersPerQueue || now.Before(q.retryTime) {
 		return false
+	}
+	if level == priorityForwarded {
+		return !now.Before(q.dueTime) // Each forwarder has its own connection.
 	}
 	// A partial backfill batch is not worth the handshake of a further connection.
 	return isFull || q.copies[0].task.priority == priorityLive || q.transferCount == 0 && !now.Before(q.dueTime)
@@ -87,5 +91,26 @@ func (q *queue) removeBatch(maxByteCount int) (batch []*copyAttempt, byteCount i
 			batch, byteCount = append(batch, attempt), byteCount+attempt.task.getSize()
 		}
 	}
+	return batch, byteCount
+}
+
+// removeMatches returns the copies of the next offer among those that isMatch selects, and keeps the others in order.
+func (q *queue) removeMatches(maxByteCount int, isMatch func(*copyAttempt) bool) (batch []*copyAttempt, byteCount int) {
+	var copies []*copyAttempt
+	var sizes []int
+	for index, attempt := range q.copies {
+		size := q.sizes[index]
+		if len(batch) < wire.MaxOfferCount && (len(batch) == 0 || byteCount+size <= maxByteCount) && isMatch(attempt) {
+			attempt.state = copySending
+			batch = append(batch, attempt)
+			byteCount += size
+		} else {
+			copies = append(copies, attempt)
+			sizes = append(sizes, size)
+		}
+	}
+	q.copies = copies
+	q.sizes = sizes
+	q.byteCount -= byteCount
 	return batch, byteCount
 }

@@ -43,6 +43,9 @@ type scheduler struct {
 	admission admission
 	hedging   hedging
 	plan      placement.Plan
+	// forwardCount requests to forwarders are in progress, and forwardTimes has the durations of the latest ones.
+	forwardCount int
+	forwardTimes hedging
 }
 
 func newScheduler(limits network.SubnetLimits) *scheduler {
@@ -95,36 +98,42 @@ func (s *scheduler) planTask(planned *task, now time.Time) {
 		}
 		s.finishTask(planned)
 	}
-	for offerIndex, index := range s.plan.Offers {
-		s.enqueueCopy(planned, s.peers[index], s.plan.OfferRanks[offerIndex], now)
-	}
+	s.enqueueOffers(planned, now)
 }
 
 func (s *scheduler) finishTask(finished *task) {
 	delete(s.tasks, finished)
 	delete(s.blocked, finished)
 	delete(s.awaiting, finished)
-	finished.item, finished.copies = nil, nil
+	finished.item, finished.copies, finished.forwarders = nil, nil, nil
 	finished.onFinished()
 }
 
-func (s *scheduler) enqueueCopy(planned *task, owner *peer, rank uint8, now time.Time) {
-	attempt := planned.copies[owner]
-	if attempt == nil {
-		attempt = &copyAttempt{task: planned, peer: owner}
-		planned.copies[owner] = attempt
+// enqueueOffers queues the idle copies of the latest plan, except those that wait for a forwarder.
+func (s *scheduler) enqueueOffers(planned *task, now time.Time) {
+	offered := make([]*copyAttempt, len(s.plan.Offers))
+	for offerIndex, index := range s.plan.Offers {
+		owner := s.peers[index]
+		attempt := planned.copies[owner]
+		if attempt == nil {
+			attempt = &copyAttempt{task: planned, peer: owner}
+			planned.copies[owner] = attempt
+		}
+		attempt.isOwner = true
+		attempt.ranking.Rank = s.plan.OfferRanks[offerIndex]
+		attempt.ranking.IsLastResort = owner.Position^planned.position > owner.Status.Radius
+		offered[offerIndex] = attempt
 	}
-	attempt.isOwner = true
-	attempt.ranking = wire.OfferItem{Rank: rank, IsLastResort: owner.Position^planned.position > owner.Status.Radius}
-	if attempt.state != copyIdle {
-		return
+	planned.chooseForwarders(offered, now)
+	for _, attempt := range offered {
+		if attempt.state != copyIdle {
+			continue
+		}
+		if level, isDue := attempt.selectQueue(now); isDue {
+			attempt.peer.queues[level].addCopy(attempt, now)
+			s.listWaitingPeer(attempt.peer, level)
+		}
 	}
-	level := planned.priority
-	if owner.isInCrowd {
-		level = priorityCrowd
-	}
-	owner.queues[level].addCopy(attempt, now)
-	s.listWaitingPeer(owner, level)
 }
 
 // diagnoseShortage tells whether a record lacks nodes or lacks space on them.
@@ -261,7 +270,8 @@ func (s *scheduler) resumeExpiredPeers(now time.Time) {
 
 // replanPeer plans every task that is queued for owner or in transfer to it.
 func (s *scheduler) replanPeer(owner *peer, now time.Time) {
-	attempts := slices.Concat(owner.queues[priorityLive].copies, owner.queues[priorityBackfill].copies, owner.queues[priorityCrowd].copies)
+	attempts := slices.Concat(owner.queues[priorityLive].copies, owner.queues[priorityBackfill].copies, owner.queues[priorityCrowd].copies,
+		owner.queues[priorityForwarded].copies)
 	for active := range s.transfers {
 		if active.peer == owner {
 			attempts = append(attempts, active.copies...)

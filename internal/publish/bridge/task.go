@@ -16,6 +16,8 @@ const (
 	// priorityCrowd is that of any copy for a node in a crowd, so that chosen IDs
 	// that stall cannot occupy the transfers of other nodes.
 	priorityCrowd
+	// priorityForwarded is that of a copy that another owner delivers.
+	priorityForwarded
 	priorityCount
 )
 
@@ -31,6 +33,10 @@ type task struct {
 	onSaved, onFinished func()
 	// onSent replaces onSaved if the record is placed without a quorum. If it is nil, the task waits for one.
 	onSent func()
+
+	// isForwarded is whether owners pass the record on. forwarders has the copies that were chosen for that.
+	isForwarded bool
+	forwarders  []*copyAttempt
 
 	copies map[*peer]*copyAttempt
 	// confirmedTime is when network.SavedCopies owners had first confirmed the record.
@@ -66,6 +72,12 @@ type copyAttempt struct {
 	ranking wire.OfferItem
 	// firstRetryTime is when the peer first asked for a later offer.
 	firstRetryTime time.Time
+	// hasPermit is whether the peer has taken the record from the bridge, and has agreed to forward it.
+	hasPermit bool
+	// isLate is whether an offer to a chosen forwarder has lasted so long that the other owners no longer wait for it.
+	isLate bool
+	// failedForwarders were asked to deliver this copy, and relayed no proof.
+	failedForwarders []*peer
 }
 
 func (t *task) isFinished() bool { return t.item == nil }
@@ -76,6 +88,7 @@ func (t *task) getSize() int { return int(t.item.Describe().Size) }
 
 // resetCopies lets the task be offered again to the peers that failed, and to those in state.
 func (t *task) resetCopies(state copyState) {
+	t.isForwarded = false // A forwarder offers a record to each peer only once.
 	for _, attempt := range t.copies {
 		if attempt.hasFailed = false; attempt.state == state || attempt.state == copyIdle {
 			delete(t.copies, attempt.peer)

@@ -25,6 +25,9 @@ type transfer struct {
 	items     []replication.Item
 	byteCount int
 	startTime time.Time
+	// forwarder, unless it is nil, is asked to make the offer, within timeout.
+	forwarder *peer
+	timeout   time.Duration
 	// isStalled is set once the records were given to other owners.
 	isStalled bool
 	// isDiscarded is set if the transfer overlapped a partition, so that its result proves nothing.
@@ -44,16 +47,24 @@ type transferResult struct {
 // must pass the outcome of each to finishTransfer.
 func (s *scheduler) startTransfers(now time.Time) []*transfer {
 	var started []*transfer
+	var orphans []*task
 	for level := range priorityCount {
 		s.waiting[level] = slices.DeleteFunc(s.waiting[level], func(owner *peer) bool {
 			pending := &owner.queues[level]
-			if pending.isReady(now) && s.admission.admitTransfer(owner, level, now) {
-				if next := s.startTransfer(owner, level, now); next != nil {
-					started, pending.isListed = append(started, next), false
-					return true
-				}
+			var next *transfer
+			switch {
+			case !pending.isReady(level, now), level == priorityBackfill && owner.isForwarderBusy():
+			case level == priorityForwarded:
+				var removed []*task
+				next, removed = s.startForward(owner, now)
+				orphans = append(orphans, removed...)
+			case s.admission.admitTransfer(owner, level, now):
+				next = s.startTransfer(owner, level, now)
 			}
-			pending.isListed = len(pending.copies) > 0
+			if next != nil {
+				started = append(started, next)
+			}
+			pending.isListed = next == nil && len(pending.copies) > 0
 			return !pending.isListed
 		})
 	}
@@ -61,6 +72,9 @@ func (s *scheduler) startTransfers(now time.Time) []*transfer {
 	// of a record advance together.
 	for _, next := range started {
 		s.listWaitingPeer(next.peer, next.priority)
+	}
+	for _, orphan := range orphans {
+		s.planTask(orphan, now)
 	}
 	return started
 }
@@ -74,18 +88,27 @@ func (s *scheduler) listWaitingPeer(owner *peer, level priority) {
 
 // startTransfer returns nil if none of the queued copies is still needed.
 func (s *scheduler) startTransfer(owner *peer, level priority, now time.Time) *transfer {
-	copies, byteCount := owner.queues[level].removeBatch(s.admission.window.getBatchSize())
+	pending, batchSize := &owner.queues[level], s.admission.window.getBatchSize()
+	if pending.copies[0].ranking.IsForwardable {
+		batchSize = min(batchSize, forwarderBatchSize)
+	}
+	copies, byteCount := pending.removeBatch(batchSize)
 	if len(copies) == 0 {
 		return nil
 	}
+	started := s.addTransfer(owner, level, copies, byteCount, now)
+	owner.lastTransferTime = now
+	s.admission.addTransfer(started)
+	return started
+}
+
+func (s *scheduler) addTransfer(owner *peer, level priority, copies []*copyAttempt, byteCount int, now time.Time) *transfer {
 	started := &transfer{peer: owner, priority: level, copies: copies, byteCount: byteCount, startTime: now}
 	for _, attempt := range copies {
 		started.items = append(started.items, replication.QualifyItem(attempt.task.item, attempt.ranking))
 	}
 	owner.queues[level].transferCount++
-	owner.lastTransferTime = now
 	s.transfers[started] = struct{}{}
-	s.admission.addTransfer(started)
 	return started
 }
 
@@ -93,11 +116,15 @@ func (s *scheduler) finishTransfer(result transferResult, now time.Time) {
 	owner := result.peer
 	delete(s.transfers, result.transfer)
 	owner.queues[result.priority].transferCount--
-	owner.lastTransferTime = now
-	s.admission.window.observeResult(result, now)
-	s.admission.removeTransfer(result.transfer, result.err == nil, now)
 	for _, attempt := range result.copies {
 		attempt.state, attempt.hasFailed = copyIdle, result.err != nil && !result.isDiscarded
+	}
+	if result.forwarder != nil {
+		s.finishForward(result, now)
+	} else {
+		owner.lastTransferTime = now
+		s.admission.window.observeResult(result, now)
+		s.admission.removeTransfer(result.transfer, result.err == nil, now)
 	}
 	switch {
 	case result.isDiscarded:
@@ -105,7 +132,8 @@ func (s *scheduler) finishTransfer(result transferResult, now time.Time) {
 		s.suspendPeer(owner, maxSuspension, now)
 	case result.err != nil:
 		s.suspendPeer(owner, minSuspension, now)
-	default:
+	case result.forwarder == nil:
+		s.applyPermits(result, now)
 		s.applyOutcomes(result, now)
 	}
 	for _, attempt := range result.copies {
@@ -144,6 +172,7 @@ func (s *scheduler) applyOutcomes(result transferResult, now time.Time) {
 // hedgeTransfers suspends the peers of overdue transfers. It returns those for the
 // caller to cancel: discarded ones, and stalled ones to a crowd or whose records are all placed elsewhere.
 func (s *scheduler) hedgeTransfers(now time.Time) (obsolete []*transfer) {
+	s.replaceLateForwarders(now)
 	for _, overdue := range s.hedging.selectOverdue(s.transfers, now) {
 		overdue.isStalled = true
 		s.admission.window.increaseSize() // Otherwise a few slow peers could fill it.

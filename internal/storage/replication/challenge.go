@@ -91,12 +91,16 @@ type Result struct {
 	Outcomes []Outcome
 	// Pace is that of an offer by a Sender with a Throttle. It is also set after an error.
 	Pace Pace
+	// WasHeld is parallel to Outcomes after an offer, and true for the records that the peer already had.
+	WasHeld []bool
+	// CanForward is wire.OfferReply.CanForward.
+	CanForward bool
 }
 
 // Challenge asks peer to prove that it holds at most wire.MaxChallengeCount
 // items. A wrong proof gives record.ErrInvalidConfirmation.
 func Challenge(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact, items []Item) (Result, error) {
-	challenge := newChallenge(items)
+	challenge := newChallenge(newNonce(), items)
 	var confirmation wire.Confirmation
 	if err := endpoint.Exchange(ctx, peer, challenge, &confirmation); err != nil {
 		return Result{}, err
@@ -104,9 +108,13 @@ func Challenge(ctx context.Context, endpoint *transport.Endpoint, peer wire.Cont
 	return checkConfirmation(endpoint.NetworkID(), peer, challenge, &confirmation, items)
 }
 
-func newChallenge(items []Item) *wire.Challenge {
-	challenge := &wire.Challenge{IDs: make([]content.ID, len(items))}
-	_, _ = rand.Read(challenge.Nonce[:])
+func newNonce() (nonce wire.Nonce) {
+	_, _ = rand.Read(nonce[:])
+	return nonce
+}
+
+func newChallenge(nonce wire.Nonce, items []Item) *wire.Challenge {
+	challenge := &wire.Challenge{Nonce: nonce, IDs: make([]content.ID, len(items))}
 	for index, item := range items {
 		challenge.IDs[index] = item.Describe().ID
 	}

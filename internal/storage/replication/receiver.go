@@ -31,6 +31,8 @@ type Receiver struct {
 	inventoryServer
 	// ReceivedBytes and StoredBytes count the header and payload bytes of offered records.
 	ReceivedBytes, StoredBytes atomic.Uint64
+	// Forwarder, if set before the first offer, passes published records on.
+	Forwarder *Forwarder
 
 	archive      *Archive
 	getStatus    func() wire.Status
@@ -64,6 +66,7 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	defer releaseClaim()
 	stream, reply.Verdicts = bufferedStream{Stream: stream, admission: &r.admission, granted: granted}, verdicts
 	reply.AcceptsLargeReceipts = true
+	reply.CanForward = offer.IsPublished && r.Forwarder != nil && r.Forwarder.CanForward()
 	if reply.NeedsState && offer.HasStatement {
 		reply.BaseRoot = r.archive.GetState().BaseRoot()
 	}
@@ -102,6 +105,11 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 			}
 		} else if refused := records[index]; errors.Is(writeErr, store.ErrFull) && !refused.IsTile {
 			r.archive.requestSpace(refused.ID(), len(refused.Encode()), time.Now())
+		}
+	}
+	for index, item := range offer.Items {
+		if reply.CanForward && item.IsForwardable && proofs[index] != nil {
+			r.Forwarder.addPermit(item.ID, stream.RemoteAddress(), time.Now())
 		}
 	}
 	releaseClaim() // The sender can delay the confirmation.

@@ -1,8 +1,11 @@
 package replication
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"io"
+	"sync"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -22,6 +25,11 @@ const (
 	confirmationTimeout = 25 * time.Second
 )
 
+// writeBufferSize joins small records and length fields, which would each end a batch of packets.
+const writeBufferSize = 64 << 10
+
+var writeBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferSize) }}
+
 // Sender offers records to nodes. It is safe for concurrent use.
 type Sender struct {
 	Streams   *quicstream.Streams
@@ -38,52 +46,88 @@ type Sender struct {
 // them; the peer receives it if its own is older, so an offer of no items
 // delivers a checkpoint. A wrong proof gives record.ErrInvalidConfirmation, and
 // a peer without capacity for the offer gives transport.ErrBusy.
-func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (result Result, err error) {
-	challenge := newChallenge(items)
-	offer := &wire.Offer{Nonce: challenge.Nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished, HasStatement: state.Statement() != nil || s.GetTile != nil}
-	for _, item := range items {
-		offer.Items = append(offer.Items, item.Describe())
+func (s *Sender) Offer(ctx context.Context, peer wire.Contact, state *commitment.State, items []Item, isPublished bool) (Result, error) {
+	offer := s.buildOffer(newNonce(), state, items, isPublished)
+	answer, err := s.exchangeOffer(ctx, peer, offer, state, items)
+	var result Result
+	if err == nil {
+		result, err = checkConfirmation(s.NetworkID, peer, newChallenge(offer.Nonce, items), answer.confirmation, items)
 	}
+	result.Pace = answer.pace
+	result.RequestedBytes = sumRequestedBytes(offer, &answer.reply)
+	result.CanForward = answer.reply.CanForward
+	// A peer skips a record that its newer state lacks. That says nothing about its space.
+	isSuperseded := isPublished && result.Status.Version.IsNewerThan(state.Version())
+	for index, outcome := range result.Outcomes {
+		verdict := answer.reply.Verdicts[index]
+		if outcome == OutcomeDeclined && (verdict == wire.VerdictRetry || verdict == wire.VerdictSend && isSuperseded) {
+			result.Outcomes[index] = OutcomeRetry
+		}
+		result.WasHeld = append(result.WasHeld, verdict == wire.VerdictHeld)
+	}
+	return result, err
+}
+
+func (s *Sender) buildOffer(nonce wire.Nonce, state *commitment.State, items []Item, isPublished bool) *wire.Offer {
+	return &wire.Offer{
+		Nonce: nonce, Version: wire.NewVersion(state.Version()), IsPublished: isPublished, Items: describeItems(items),
+		HasStatement: state.Statement() != nil || s.GetTile != nil,
+	}
+}
+
+func describeItems(items []Item) (descriptions []wire.OfferItem) {
+	for _, item := range items {
+		descriptions = append(descriptions, item.Describe())
+	}
+	return descriptions
+}
+
+// offerAnswer is what a peer has answered to an offer, up to any error.
+type offerAnswer struct {
+	// reply is zero, or has a verdict for each item.
+	reply wire.OfferReply
+	pace  Pace
+	// confirmation is unchecked, and nil after an error.
+	confirmation *wire.Confirmation
+}
+
+// exchangeOffer runs the sending side of offer, which describes items.
+func (s *Sender) exchangeOffer(
+	ctx context.Context, peer wire.Contact, offer *wire.Offer, state *commitment.State, items []Item,
+) (answer offerAnswer, err error) {
 	stream, err := s.Streams.Open(ctx, peer, offer)
 	if err != nil {
-		return Result{}, err
+		return answer, err
 	}
 	defer stream.Close()
 
 	var reply wire.OfferReply
 	if err := wire.ReadMessage(stream, wire.MaxControlFrameSize, &reply); err != nil {
-		return Result{}, err
+		return answer, err
 	}
 	if len(reply.Verdicts) != len(items) || reply.NeedsState && state.Checkpoint() == nil {
-		return Result{}, fmt.Errorf("%w: reply does not match the offer of %d records", wire.ErrMalformed, len(items))
+		return answer, fmt.Errorf("%w: reply does not match the offer of %d records", wire.ErrMalformed, len(items))
 	}
+	answer.reply = reply
 	meter := &paceMeter{sender: s}
 	err = s.sendContent(transport.EnforceProgress(ctx, stream, meter.getThrottle()), &reply, state, items)
-	defer func(pace Pace) { result.Pace, result.RequestedBytes = pace, sumRequestedBytes(offer, &reply) }(meter.finishSample())
+	answer.pace = meter.finishSample()
 	if err != nil {
-		return Result{}, err
+		return answer, err
 	}
 
 	_ = stream.SetDeadline(time.Now().Add(confirmationTimeout))
-	var confirmation wire.Confirmation
-	if err := wire.ReadMessage(stream, wire.MaxControlFrameSize, &confirmation); err != nil {
-		return Result{}, err
+	confirmation := new(wire.Confirmation)
+	if err = wire.ReadMessage(stream, wire.MaxControlFrameSize, confirmation); err == nil {
+		answer.confirmation = confirmation
 	}
-	result, err = checkConfirmation(s.NetworkID, peer, challenge, &confirmation, items)
-	// A peer skips a record that its newer state lacks. That says nothing about its space.
-	isSuperseded := isPublished && result.Status.Version.IsNewerThan(state.Version())
-	for index, outcome := range result.Outcomes {
-		if verdict := reply.Verdicts[index]; outcome == OutcomeDeclined && (verdict == wire.VerdictRetry || verdict == wire.VerdictSend && isSuperseded) {
-			result.Outcomes[index] = OutcomeRetry
-		}
-	}
-	return result, err
+	return answer, err
 }
 
 func sumRequestedBytes(offer *wire.Offer, reply *wire.OfferReply) (byteCount int) {
-	for index, item := range offer.Items {
-		if reply.Verdicts[index] == wire.VerdictSend {
-			byteCount += int(item.Size)
+	for index, verdict := range reply.Verdicts {
+		if verdict == wire.VerdictSend {
+			byteCount += int(offer.Items[index].Size)
 		}
 	}
 	return byteCount
@@ -91,7 +135,11 @@ func sumRequestedBytes(offer *wire.Offer, reply *wire.OfferReply) (byteCount int
 
 // sendContent writes what reply asked for. An empty frame stands for a record
 // that can no longer be read, or that the peer cannot verify.
-func (s *Sender) sendContent(stream transport.Stream, reply *wire.OfferReply, state *commitment.State, items []Item) error {
+func (s *Sender) sendContent(output io.Writer, reply *wire.OfferReply, state *commitment.State, items []Item) error {
+	stream := writeBuffers.Get().(*bufio.Writer)
+	stream.Reset(output)
+	defer writeBuffers.Put(stream)
+	defer stream.Reset(nil)
 	if reply.NeedsState {
 		message := statesync.NewStateMessage(state, state.BuildDelta(reply.Status.Version.Size), reply.BaseRoot)
 		frame := message.Delta
@@ -118,7 +166,7 @@ func (s *Sender) sendContent(stream transport.Stream, reply *wire.OfferReply, st
 			return err
 		}
 	}
-	return nil
+	return stream.Flush()
 }
 
 func hasLargeReceipts(encoded []byte) bool {
