@@ -14,6 +14,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/cli"
 	"github.com/nuvola-mesh/nuvola/internal/lab/control"
+	"github.com/nuvola-mesh/nuvola/internal/lab/link"
 	"github.com/nuvola-mesh/nuvola/internal/lab/oracle"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
 	"github.com/nuvola-mesh/nuvola/internal/lab/workload"
@@ -95,6 +96,9 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 	defer config.Oracle.Close()
 	f.factory.NetworkFile, config.NewClient = f.network.GetPath(), f.factory.NewClient
 	config.CountProxyBytes = f.factory.CountProxyBytes
+	if f.factory.Drivers, err = link.NewDrivers(replay.CountDrivers(config.Requests, f.factory.Link)); err != nil {
+		return report, err
+	}
 	defer func() { err = errors.Join(err, f.factory.Close()) }()
 	if err := f.factory.Start(); err != nil {
 		return report, err

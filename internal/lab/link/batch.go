@@ -16,8 +16,8 @@ type batch struct {
 	overhead int
 	// deliver is called when the batch is due, and must free it.
 	deliver func(*batch)
-	// receiveDelay is how long a received batch had waited in the kernel.
-	receiveDelay time.Duration
+	// dueTime is set when the batch is scheduled.
+	dueTime time.Time
 }
 
 // batchPools[i] holds batches whose buffer has a capacity of 1<<i bytes.

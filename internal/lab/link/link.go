@@ -4,7 +4,8 @@
 // The datagrams of one system call stay one system call, made when the last of
 // them is due, so a datagram can be late by the batch's serialization time but is
 // never early. A link that sets a queue, a downlink or an access network limits
-// that error to maxBatchSpan. An idle Link has no running timer.
+// that error to maxBatchSpan. An idle Link has no running timer. A Driver and envelopes
+// save CPU time, and leave the model unchanged.
 //
 // Link, Filter and their sockets are safe for concurrent use.
 package link
@@ -40,11 +41,15 @@ type Link struct {
 	config    netsim.Config
 	epoch     time.Time
 	batchSpan time.Duration
+	// driver is nil unless it runs the timer.
+	driver *Driver
 
 	mutex   sync.Mutex
 	host    *netsim.Host
 	seeds   rand.PCG
 	batches netsim.Timeline[*batch]
+	// receiveTime is when the latest packet reached the downlink.
+	receiveTime time.Duration
 	// queuedBytes is the size of batches.
 	queuedBytes int
 	timer       timer
@@ -101,7 +106,7 @@ func (l *Link) ForwardPacket(packet []byte, from, to netip.Addr, destination *Li
 			deliver(received.data)
 			received.free()
 		}
-		destination.receiveBatch(*sent)
+		destination.receiveBatch(*sent, sent.dueTime)
 		sent.free()
 	}})
 }
@@ -109,16 +114,20 @@ func (l *Link) ForwardPacket(packet []byte, from, to netip.Addr, destination *Li
 // sendBatch returns how often b.deliver will be called. It requires l.mutex.
 func (l *Link) sendBatch(from netip.Addr, b batch) (runCount int) {
 	now := time.Since(l.epoch)
-	return l.scheduleBatch(b, func(size int) (time.Duration, bool) {
-		return l.Impairer.impairPacket(l.host.Send(now, size, from, b.peer))
-	})
+	return l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.sendPacket(now, size, from, b.peer) })
 }
 
-func (l *Link) receiveBatch(b batch) {
+// sendPacket requires l.mutex.
+func (l *Link) sendPacket(now time.Duration, size int, from netip.Addr, to netip.AddrPort) (time.Duration, bool) {
+	return l.Impairer.impairPacket(l.host.Send(now, size, from, to))
+}
+
+// receiveBatch counts from arrivalTime, so the delay of this process does not add to that of the downlink.
+func (l *Link) receiveBatch(b batch, arrivalTime time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	now := time.Since(l.epoch)
-	l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Receive(now, size) })
+	l.receiveTime = max(l.receiveTime, arrivalTime.Sub(l.epoch))
+	l.scheduleBatch(b, func(size int) (time.Duration, bool) { return l.host.Receive(l.receiveTime, size) })
 }
 
 // maxQueuedBytes bounds the memory of a link that has no rate limit. It permits
@@ -130,12 +139,10 @@ func (l *Link) scheduleBatch(b batch, pass func(size int) (time.Duration, bool))
 	if l.queuedBytes >= maxQueuedBytes {
 		return 0
 	}
-	if b.segmentSize <= 0 {
-		b.segmentSize = len(b.data)
-	}
 	defer l.updateTimer()
 	return b.splitIntoRuns(l.batchSpan, pass, func(due time.Duration, run *batch) {
 		l.queuedBytes += len(run.data)
+		run.dueTime = l.epoch.Add(due)
 		l.batches.Add(due, run)
 	})
 }

@@ -191,6 +191,8 @@ func (s *burstSocket) Close() error {
 func TestDownlinkPacesDropsAndCountsAfterClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, start := New(netsim.MustParse("downlink=8Mbit,queue=5ms,access-rtt=20ms"), 1), time.Now()
+		// The first burst reaches the kernel at start, and the wait there counts toward the delay of the link.
+		time.Sleep(kernelDelay)
 		inner := &burstSocket{bursts: make(chan struct{})}
 		wrapped, buffer := link.WrapSocket(inner), make([]byte, 1<<16)
 		inner.bursts <- struct{}{}
@@ -198,8 +200,8 @@ func TestDownlinkPacesDropsAndCountsAfterClose(t *testing.T) {
 			if length, _, from, err := wrapped.ReadSegments(buffer); err != nil || from != firstPeer || length != 3*972 || time.Since(start) != expected {
 				t.Errorf("read %d bytes from %s after %s, error %v; expected 3 datagrams after %s", length, from, time.Since(start), err, expected)
 			}
-			if delay := wrapped.GetReceiveDelay(); delay != kernelDelay {
-				t.Errorf("receive delay is %s, expected only the kernel's %s", delay, kernelDelay)
+			if delay := wrapped.GetReceiveDelay(); delay != 0 {
+				t.Errorf("receive delay is %s, expected 0 for a batch that is read when it is due", delay)
 			}
 		}
 		time.AfterFunc(time.Second, func() { _ = wrapped.Close() })

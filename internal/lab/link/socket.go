@@ -24,7 +24,9 @@ func (l *Link) WrapSocket(inner transport.Socket) transport.Socket {
 	case l.config == netsim.Config{}:
 		return inner
 	case l.config.ShapesIngress():
-		return newDuplexSocket(newSendingSocket(inner, l))
+		duplex := newDuplexSocket(newSendingSocket(inner, l))
+		go duplex.readContinuously()
+		return duplex
 	case l.config.Uplink != 0:
 		return newSendingSocket(inner, l)
 	}
@@ -48,11 +50,22 @@ type sendingSocket struct {
 	isClosed bool
 	// referenceCount is the number of queued batches, minus 1 after Close.
 	referenceCount atomic.Int64
+
+	// formats is nil if the link has no envelopes, or is a driver's. Clients send only to nodes.
+	formats       *peerFormats
+	acceptsDelays bool
+	// unread belongs to the reader.
+	unread batch
 }
 
 func newSendingSocket(inner transport.Socket, link *Link) *sendingSocket {
 	s := &sendingSocket{Socket: inner, link: link, address: inner.LocalAddress().Addr()}
 	s.deliver = s.writeBatch
+	if link.driver != nil {
+		s.acceptsDelays = link.config.ShapesIngress()
+	} else if link.config.HasEnvelopes {
+		s.formats = new(peerFormats)
+	}
 	return s
 }
 
@@ -62,13 +75,25 @@ func (s *sendingSocket) WriteSegments(data []byte, segmentSize int, to netip.Add
 	if s.isClosed {
 		return net.ErrClosed
 	}
-	s.referenceCount.Add(int64(s.link.sendBatch(s.address, batch{data, segmentSize, to, netsim.GetUDPOverhead(to.Addr()), s.deliver, 0})))
+	if written := newUDPBatch(data, segmentSize, to, s.deliver); s.canWriteAhead(to) {
+		s.writeAhead(written)
+	} else {
+		s.referenceCount.Add(int64(s.link.sendBatch(s.address, written)))
+	}
 	return nil
+}
+
+func newUDPBatch(data []byte, segmentSize int, peer netip.AddrPort, deliver func(*batch)) batch {
+	overhead := netsim.GetUDPOverhead(peer.Addr())
+	if segmentSize <= 0 {
+		segmentSize = len(data)
+	}
+	return batch{data: data, segmentSize: segmentSize, peer: peer, overhead: overhead, deliver: deliver}
 }
 
 func (s *sendingSocket) writeBatch(b *batch) {
 	// The writer has returned, so an error is equivalent to loss on the path.
-	_ = s.Socket.WriteSegments(b.data, b.segmentSize, b.peer)
+	_ = s.writeInner(b)
 	_ = s.releaseReference()
 	b.free()
 }
@@ -110,35 +135,58 @@ var readBuffers = sync.Pool{New: func() any { return new(readBuffer) }}
 // duplexSocket also passes its reads through the link.
 type duplexSocket struct {
 	*sendingSocket
-	// The buffer counts the waits before and after the link, but not the delay of the link.
+	// The buffer counts the time since a batch was due.
 	*transport.ReceiveBuffer[*batch]
 	// The cause of lifetime is the error of ReadSegments.
 	lifetime context.Context
 	cancel   context.CancelCauseFunc
+	// enqueue and release are enqueueBatch and releaseBatch, allocated once.
+	enqueue, release func(*batch)
+	// lastDueTimes has that of the last packet with a delay from each peer. link.mutex guards it.
+	lastDueTimes map[netip.AddrPort]time.Duration
 }
 
 func newDuplexSocket(sending *sendingSocket) *duplexSocket {
 	s := &duplexSocket{sendingSocket: sending, ReceiveBuffer: transport.NewReceiveBuffer[*batch](receiveQueueLength)}
 	s.lifetime, s.cancel = context.WithCancelCause(context.Background())
-	go s.readContinuously()
+	s.enqueue = s.enqueueBatch
+	s.release = s.releaseBatch
+	s.lastDueTimes = map[netip.AddrPort]time.Duration{}
 	return s
 }
 
 func (s *duplexSocket) readContinuously() {
-	buffer, deliver := readBuffers.Get().(*readBuffer), s.enqueueBatch
+	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	for {
-		length, segmentSize, from, err := s.Socket.ReadSegments(buffer[:])
-		if err != nil {
+		if err := s.readBatch(buffer[:]); err != nil {
 			s.cancel(err)
 			return
 		}
-		s.link.receiveBatch(batch{buffer[:length], segmentSize, from, netsim.GetUDPOverhead(from.Addr()), deliver, s.Socket.GetReceiveDelay()})
+	}
+}
+
+// readBatch moves the result of one read of the inner socket to the link.
+func (s *duplexSocket) readBatch(buffer []byte) error {
+	for {
+		received, from, err := s.readEnvelope(buffer)
+		if err != nil {
+			return err
+		}
+		arrivalTime := time.Now().Add(-s.Socket.GetReceiveDelay())
+		if len(received.delays) > 0 {
+			s.holdEnvelope(received, from, arrivalTime)
+		} else {
+			s.link.receiveBatch(newUDPBatch(received.packets, received.segmentSize, from, s.enqueue), arrivalTime)
+		}
+		if len(s.unread.data) == 0 {
+			return nil
+		}
 	}
 }
 
 func (s *duplexSocket) enqueueBatch(b *batch) {
-	if !s.AddValue(b, time.Now().Add(-b.receiveDelay)) {
+	if !s.AddValue(b, b.dueTime) {
 		b.free()
 	}
 }

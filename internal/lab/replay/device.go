@@ -28,6 +28,7 @@ type device struct {
 	history.Profile
 	kernelnet.Attachment
 	linkConfig  netsim.Config
+	linkSeed    uint64
 	clockOffset time.Duration
 	// host and httpClient are nil unless the factory has entry proxies.
 	host       *kernelnet.Host
@@ -37,9 +38,8 @@ type device struct {
 // drawDevice gives a device on a link with regions its own address, if isOnLoopback.
 func drawDevice(random *rand.Rand, config netsim.Config, clientType string, isOnLoopback bool) *device {
 	d := &device{Profile: history.Profile{ClientType: clientType}}
-	seed := random.Uint64()
+	d.linkSeed = random.Uint64()
 	d.linkConfig, d.LinkClass = config.DrawClientLink(random)
-	d.Link = link.New(d.linkConfig, seed)
 	if config.HasRegions && isOnLoopback {
 		// No devnet uses 127.255.0.0/16.
 		d.setAddress(netip.AddrFrom4([4]byte{127, 255, byte(random.Uint32()), byte(1 + random.IntN(hostsPerSubnet))}))
@@ -73,17 +73,21 @@ func drawClientType(random *rand.Rand) string {
 func (d *device) wrapSocket(socket transport.Socket) transport.Socket {
 	if d.PublicAddress.IsValid() {
 		// Where only 127.0.0.1 exists, as on macOS, all clients and nodes are in one region.
-		if bound, err := transport.OpenSocket(netip.AddrPortFrom(d.PublicAddress, 0), nil); err == nil {
+		if bound, err := d.Link.OpenSocket(d.PublicAddress, d.applyFirewall); err == nil {
 			_ = socket.Close()
-			socket = bound
+			return bound
 		}
 	}
-	if d.ClientType == history.TypeUDPBlocked {
-		var firewall link.Filter
-		firewall.SetPartition(link.Partition{DropAll: true})
-		socket = firewall.WrapSocket(socket)
+	return d.Link.WrapSocket(d.applyFirewall(socket))
+}
+
+func (d *device) applyFirewall(socket transport.Socket) transport.Socket {
+	if d.ClientType != history.TypeUDPBlocked {
+		return socket
 	}
-	return d.Link.WrapSocket(socket)
+	var firewall link.Filter
+	firewall.SetPartition(link.Partition{DropAll: true})
+	return firewall.WrapSocket(socket)
 }
 
 // deviceClient is a client on a device.

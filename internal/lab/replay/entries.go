@@ -33,7 +33,9 @@ type entryProxies struct {
 }
 
 // start gives each proxy the path of clientLink, and the uplink of a stable node.
-func (p *entryProxies) start(networkFile string, entryURLs []string, clientLink netsim.Config) (err error) {
+func (p *entryProxies) start(
+	networkFile string, entryURLs []string, clientLink netsim.Config, drivers link.Drivers,
+) (err error) {
 	if len(entryURLs) == 0 {
 		return errors.New("the network file has no entry_urls")
 	}
@@ -51,7 +53,7 @@ func (p *entryProxies) start(networkFile string, entryURLs []string, clientLink 
 		proxy.Transport, proxy.FlushInterval = &http.Transport{MaxIdleConnsPerHost: maxIdleUpstreamCount}, -1
 		proxy.ErrorLog = log.New(io.Discard, "", 0) // The client sees the failure.
 		random := rand.New(rand.NewPCG(uint64(index), 2))
-		p.links = append(p.links, link.New(proxyLink.DrawNodeLink(random), random.Uint64()))
+		p.links = append(p.links, drivers.NewLink(proxyLink.DrawNodeLink(random), random.Uint64()))
 		server, err := p.network.AddServer(kernelnet.Attachment{
 			Link: p.links[index], PublicAddress: findEntryAddress(networkFile, target),
 		}).StartHTTPSServer(proxy)

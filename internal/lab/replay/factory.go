@@ -32,6 +32,8 @@ var ClientTypes = []string{history.TypeNative, history.TypeUDPBlocked, history.T
 type Factory struct {
 	NetworkFile string
 	Link        netsim.Config
+	// Drivers, if any, run the links of all clients and proxies.
+	Drivers link.Drivers
 	// Impairer, if set, degrades the links of all clients.
 	Impairer *link.Impairer
 	// HasCarrier gives the clients from workload.FirstCarrierClient on one address, which a devnet's nodes see as public.
@@ -69,7 +71,7 @@ func (f *Factory) Start() error {
 	if err != nil {
 		return err
 	}
-	if err := f.entries.start(f.NetworkFile, config.EntryURLs, f.Link); err != nil || f.ClientType != browser.Chromium && f.ClientType != browser.Firefox {
+	if err := f.entries.start(f.NetworkFile, config.EntryURLs, f.Link, f.Drivers); err != nil || f.ClientType != browser.Chromium && f.ClientType != browser.Firefox {
 		return err
 	}
 	group := browser.GroupConfig{Program: f.ClientType, ProcessCount: f.BrowserProcessCount, Network: f.entries.network, Entries: f.entries.servers}
@@ -145,6 +147,7 @@ func (f *Factory) prepareDevice(value int64) (*network.Config, *device, error) {
 	}
 	random := newClientRandom(value)
 	d := drawDevice(random, f.Link, f.ClientType, len(config.Bootnodes) > 0 && config.Bootnodes[0].Address.Addr().IsLoopback())
+	d.Link = f.Drivers.NewLink(d.linkConfig, d.linkSeed)
 	d.Link.Impairer = f.Impairer
 	if f.HasCarrier && value >= workload.FirstCarrierClient {
 		d.setAddress(link.CarrierAddress)

@@ -41,6 +41,11 @@ func computeHeapSize(requests []workload.Request, bytesPerRequest, availableByte
 		}
 		return bytesPerRequest
 	}
+	return min(sumBusiestSecond(requests, getSize), availableBytes/maxHeapDivisor)
+}
+
+// sumBusiestSecond returns the largest sum of getSize over the requests of one second.
+func sumBusiestSecond(requests []workload.Request, getSize func(workload.Request) uint64) uint64 {
 	var size, peakSize uint64
 	firstIndex := 0
 	for _, request := range requests {
@@ -49,7 +54,7 @@ func computeHeapSize(requests []workload.Request, bytesPerRequest, availableByte
 		}
 		peakSize = max(peakSize, size)
 	}
-	return min(peakSize, availableBytes/maxHeapDivisor)
+	return peakSize
 }
 
 // ReserveHeap makes a heap for the bursts of config.Requests resident, and until

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"errors"
+	"io"
 	"net/netip"
 	"slices"
 	"sync"
@@ -22,9 +23,10 @@ import (
 // ordinary call wakes the Go runtime's monitor thread, and that wakeup costs a
 // mostly idle node more than the call itself.
 type offloadSocket struct {
-	*portableSocket
-	raw    syscall.RawConn
-	isIPv4 bool
+	io.Closer
+	raw     syscall.RawConn
+	address netip.AddrPort
+	isIPv4  bool
 	// lacksGSO is set once the network device has refused GSO.
 	lacksGSO atomic.Bool
 	// sources is nil unless the socket tracks destinations.
@@ -41,7 +43,17 @@ type offloadSocket struct {
 }
 
 func newPlatformSocket(socket *portableSocket) *offloadSocket {
-	offload := &offloadSocket{portableSocket: socket}
+	return newOffloadSocket(socket, socket.LocalAddress())
+}
+
+// socketFile is a *net.UDPConn or an *os.File.
+type socketFile interface {
+	syscall.Conn
+	io.Closer
+}
+
+func newOffloadSocket(socket socketFile, address netip.AddrPort) *offloadSocket {
+	offload := &offloadSocket{Closer: socket, address: address}
 	offload.received.bindSystemCall(unix.SYS_RECVMSG)
 	offload.sent.bindSystemCall(unix.SYS_SENDMSG)
 	offload.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
@@ -172,6 +184,10 @@ func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, fr
 		s.sources.setSource(from, destination, time.Now())
 	}
 	return length, cmp.Or(segmentSize, length), from, nil
+}
+
+func (s *offloadSocket) LocalAddress() netip.AddrPort {
+	return s.address
 }
 
 func (s *offloadSocket) GetReceiveDelay() time.Duration {

@@ -50,6 +50,10 @@ type Config struct {
 	ReorderPercent float64
 	RateChange     RateChange
 
+	// HasEnvelopes makes real sockets carry each batch of packets in one datagram. It saves CPU time and leaves the
+	// model unchanged, but every node needs it. See journal/link-wakeups.md.
+	HasEnvelopes bool
+
 	// IsField leaves the rates, the queue and the access network, where they are
 	// 0, to DrawNodeLink and DrawClientLink.
 	IsField bool
@@ -69,7 +73,10 @@ func (c Config) ShapesIngress() bool {
 
 // GetPath returns the link of a host in a data center at the other end of c's path.
 func (c Config) GetPath() Config {
-	return Config{RTT: c.RTT, Jitter: c.Jitter, LossPercent: c.LossPercent, HasRegions: c.HasRegions, RegionLayout: c.RegionLayout, MTU: c.MTU, Burst: c.Burst}
+	return Config{
+		RTT: c.RTT, Jitter: c.Jitter, LossPercent: c.LossPercent, HasRegions: c.HasRegions, RegionLayout: c.RegionLayout,
+		MTU: c.MTU, Burst: c.Burst, HasEnvelopes: c.HasEnvelopes,
+	}
 }
 
 // ComputeDownloadTime returns the time for which byteCount bytes occupy the downlink.
@@ -110,6 +117,7 @@ func (c *Config) listParameters() []parameter {
 		bindParameter("burst", &c.Burst, parseDelay, time.Duration.String),
 		bindParameter("reorder", &c.ReorderPercent, parsePercent, formatPercent),
 		bindParameter("rate-change", &c.RateChange, parseRateChange, formatRateChange),
+		bindParameter("envelopes", &c.HasEnvelopes, strconv.ParseBool, strconv.FormatBool),
 	}
 }
 
