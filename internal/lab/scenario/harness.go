@@ -50,6 +50,8 @@ type Harness struct {
 	result      Result
 	// shardCount, if set, is the number of replay processes on other links than the field profile.
 	shardCount int
+	// shardProcessorCount, if set, is the GOMAXPROCS of each replay process.
+	shardProcessorCount int
 	// exceedsOutage is set by a script whose faults P3 does not cover.
 	exceedsOutage bool
 	// replacesP3 is set by a script whose own requirements judge failures and latency.

@@ -11,6 +11,7 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"runtime"
 	"sync"
 	"time"
 
@@ -118,6 +119,11 @@ func (h *Harness) startReplay(ctx context.Context, arguments []string, shardCoun
 			"--control", h.getPath(fmt.Sprint(recovery.ReplayPrefix, index)))
 		if index == 0 {
 			command.Args = append(command.Args, "--cpu-profile", h.Options.ClientProfile)
+		}
+		if h.shardProcessorCount > 0 {
+			// The runtime takes the last value, so the user's own wins.
+			count := min(h.shardProcessorCount, runtime.GOMAXPROCS(0))
+			command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", count)}, os.Environ()...)
 		}
 		var output bytes.Buffer
 		command.Stdout = &output

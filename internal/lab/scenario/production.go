@@ -47,6 +47,8 @@ const (
 	defaultSetupTime = time.Minute
 	// minDayOldBlockCount keeps a small mesh from sending a quarter of its requests to a few blocks.
 	minDayOldBlockCount = 16
+	// A replay process needs about 1.3 cores. Further processors only spin, and with 2 it has fallen behind for good.
+	productionShardProcessorCount = 4
 	// defaultSettleTime bounds the wait for near copies, which nodes have been fetching since the setup.
 	defaultSettleTime = time.Minute
 )
@@ -78,6 +80,7 @@ func newProductionScenario() Scenario {
 func setProductionDefaults(o *Options) {
 	o.NodeCount = defaultProductionNodeCount
 	o.Link = netsim.Field
+	o.Link.HasEnvelopes = true
 	o.Churn = churn.GetReferenceModel().ChurnPercent / 100
 	o.MinCap = productionMinCap
 	o.MaxCap = productionMaxCap
@@ -124,6 +127,7 @@ func (r *productionRun) planLedger(o *Options, now time.Time) {
 
 func (r *productionRun) runScript(h *Harness) {
 	h.replacesP3 = true
+	h.shardProcessorCount = productionShardProcessorCount
 	h.selectStableNodes()
 	h.WaitUntilPublished()
 	h.waitForFastBlocks()
