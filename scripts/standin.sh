@@ -7,7 +7,7 @@ readonly usage='usage: standin.sh plan PLAN_DIRECTORY HOST_COUNT NODES_PER_HOST 
        standin.sh start PLAN_DIRECTORY WORK_DIRECTORY ADDRESS COORDINATOR_ADDRESS [FLEET_FLAG...]
        standin.sh STEP PLAN_DIRECTORY WORK_DIRECTORY [ARGUMENT...]
 
-steps: status | down | resume | restart NAME | settle NAME | census NAME [--verify]
+steps: status | down | resume | restart NAME | settle NAME [--timeout=TIME] | census NAME [--verify]
        load NAME TOTAL_RATE SECONDS [FAULT_SECOND [TRACE_FLAG...]]
        flash NAME TOTAL_RATE CROWD_RATE BLOCK_NUMBER [TRACE_FLAG...]
        new-blocks NAME SECONDS
@@ -29,10 +29,8 @@ readonly fast_percent=75
 readonly newest_block_count=8192
 # Bridges claim parts of the ID space. The last ones take about a sixth of the publishing time.
 readonly parts_per_bridge=6 max_bridge_failures=3
-# Production's last day has 7,200 large blocks. Nodes keep the newest slot_block_count in slots only if they saw them arrive.
-readonly day_block_count=7200 slot_block_count=256 block_seconds=12
-# At this interval, the slots take 50 kB/s of each node's uplink, and 15 MB/s of a host with 300 nodes.
-readonly slot_block_seconds=1
+# Production's last day has this many large blocks.
+readonly day_block_count=7200
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
 readonly node_niceness=10
 
@@ -57,8 +55,8 @@ load_plan() {
     --live-block-size "$live_block_size" --hash-cache "$plan_directory/hashes")
   old_block_count=$block_count
   if is_production; then
-    old_block_count=$((block_count - day_block_count + slot_block_count))
-    ledger_flags+=(--recent-blocks $((block_count - old_block_count)) --finality-depth 75)
+    old_block_count=$((block_count - day_block_count))
+    ledger_flags+=(--recent-blocks "$day_block_count" --finality-depth 75)
   fi
 }
 
@@ -68,9 +66,6 @@ load_host() {
   client_flags=(--link "$link")
   if is_field; then client_flags+=(--network "$work_directory/aged-network.json" --source-ip "$address"); fi
   if is_production; then client_flags+=(--client-type native); fi
-  if [[ -e $work_directory/fast-offset ]]; then
-    ledger_flags+=(--fast-offset "$(<"$work_directory/fast-offset")" --fast-blocks "$slot_block_count" --fast-interval "${slot_block_seconds}s")
-  fi
   volunteer_flags=("${fleet_flags[@]}")
   if has_stable_node; then volunteer_flags+=(--except node-0); fi
 }
@@ -202,15 +197,11 @@ start_nodes() {
 start_services() {
   local index
   for ((index = host_index; index < signer_count; index += $(wc -l <"$work_directory/speeds"))); do
-    [[ -e $work_directory/fleet/data/signer-$index ]] || cp -Rp "$plan_directory/signer-$index" "$work_directory/fleet/data/"
+    cp -Rp "$plan_directory/signer-$index" "$work_directory/fleet/data/"
     chmod -R go= "$work_directory/fleet/data/signer-$index"
     start_service signer "signer-$index" --listen "$address:$((first_signer_port + index))"
-    service_pids+=($!)
   done
-  if ((host_index == 0)); then
-    start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"
-    service_pids+=($!)
-  fi
+  if ((host_index == 0)); then start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"; fi
 }
 
 # Prints each range of blocks to publish, and its number of parts.
@@ -253,22 +244,6 @@ check_ledger_saved() {
   done < <(list_ranges)
 }
 
-# Restarts the signers and the bridge with a schedule in which the blocks of the slots appear quickly.
-fill_slots() {
-  local start_second fast_offset
-  start_second=$(date --date "$start_time" +%s)
-  wait_for_hosts slots-schedule
-  fast_offset=$(((barrier_time - start_second) / block_seconds + 2))
-  echo "$fast_offset" >"$work_directory/fast-offset"
-  load_host
-  if ((${#service_pids[@]} > 0)); then
-    kill "${service_pids[@]}"
-    wait "${service_pids[@]}" || true
-  fi
-  start_services
-  run_phase slots sleep_until $((start_second + fast_offset * block_seconds + slot_block_count * slot_block_seconds))
-}
-
 run_start() {
   address=$1 coordinator_address=$2
   if [[ $address == "$coordinator_address" ]]; then start_coordinator; fi
@@ -279,7 +254,6 @@ run_start() {
   start_services
   run_phase publish publish_ledger
   check_ledger_saved
-  if is_production; then fill_slots; fi
 }
 
 run_run() {
@@ -298,7 +272,7 @@ run_restart() {
 
 run_resume() { nuvola-lab host resume "${fleet_flags[@]}"; }
 
-run_settle() { run_phase "$1" nuvola-lab host settle "${fleet_flags[@]}" >&2; }
+run_settle() { run_phase "$1" nuvola-lab host settle "${fleet_flags[@]}" "${@:2}" >&2; }
 
 run_status() {
   echo "$(nuvola-lab fleet status "${fleet_flags[@]}" | grep -c '^node-.* running') nodes;" \
@@ -366,9 +340,9 @@ apply_load() {
   if has_clients; then
     write_trace "$rate" --warm-up "${warm_up_seconds}s" --duration "${seconds}s" "${@:4}"
     replay_trace --fault-at "${fault_offset}s"
-    nice nuvola-lab host reduce "${start_flags[@]}" --fault-at "${fault_offset}s" "$history" >"$result_directory/latencies.json"
+    nuvola-lab host reduce "${start_flags[@]}" --fault-at "${fault_offset}s" "$history" >"$result_directory/latencies.json"
     # The report has the verdicts.
-    nice nuvola-lab check "${ledger_flags[@]}" --json "$history" >"$result_directory/check.json" || true
+    nuvola-lab check "${ledger_flags[@]}" --json "$history" >"$result_directory/check.json" || true
   fi
   if [[ $fault_pid ]]; then wait "$fault_pid"; fi
   sleep_until $((load_start + warm_up_seconds + seconds))
@@ -423,13 +397,13 @@ run_down() {
   if [[ $address == "$coordinator_address" ]]; then kill "$(<"$work_directory/coordinator.pid")"; fi
 }
 
-step=${1:-} background_pids=() service_pids=()
+step=${1:-} background_pids=()
 case $step:$# in
 plan:6)
   plan_directory=$2
   run_plan "${@:3}"
   ;;
-run:[89] | run:?? | start:[5-9] | start:?? | status:3 | down:3 | resume:3 | restart:4 | settle:4 | census:[45] | load:[6-9] | load:?? | flash:[7-9] | flash:?? | new-blocks:5 | recovery:[78])
+run:[89] | run:?? | start:[5-9] | start:?? | status:3 | down:3 | resume:3 | restart:4 | settle:[45] | census:[45] | load:[6-9] | load:?? | flash:[7-9] | flash:?? | new-blocks:5 | recovery:[78])
   mkdir -p "$3"
   plan_directory=$(realpath "$2")
   work_directory=$(realpath "$3")
