@@ -100,13 +100,14 @@ func newJoinedCommand() *cobra.Command {
 }
 
 func newSettleCommand() *cobra.Command {
-	command := &cobra.Command{Use: "settle", Short: "Wait until a fleet's nodes have fetched their near copies", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "settle", Short: "Wait until a fleet's nodes have their near copies, slots and recent headers", Args: cobra.NoArgs}
 	directory := addFleetFlag(command)
 	timeout := command.Flags().Duration("timeout", scrape.NearCopyTimeout, "longest `TIME` to wait")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		manifest, err := devnet.LoadManifest(*directory)
 		if err == nil {
-			fmt.Fprintln(command.OutOrStdout(), scrape.WaitForNearCopies(command.Context(), manifest.SelectRole(devnet.RoleNode), *timeout))
+			fmt.Fprintln(command.OutOrStdout(), scrape.WaitForNearCopies(command.Context(), manifest.SelectRole(devnet.RoleNode), *timeout,
+				"nuvola_slot_blocks_missing", "nuvola_recent_headers_missing"))
 		}
 		return err
 	}

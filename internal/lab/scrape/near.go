@@ -16,8 +16,8 @@ const (
 )
 
 // WaitForNearCopies waits until no node that answers has a backlog of near
-// copies, or for timeout, and describes the result.
-func WaitForNearCopies(ctx context.Context, nodes []devnet.Process, timeout time.Duration) string {
+// copies or in one of otherGauges, or for timeout, and describes the result.
+func WaitForNearCopies(ctx context.Context, nodes []devnet.Process, timeout time.Duration, otherGauges ...string) string {
 	for startTime := time.Now(); ; {
 		sums, answerCount := map[string]float64{}, 0
 		for _, node := range nodes {
@@ -29,7 +29,11 @@ func WaitForNearCopies(ctx context.Context, nodes []devnet.Process, timeout time
 				sums[name] += value
 			}
 		}
-		if backlog := sums["nuvola_near_copy_backlog"]; backlog == 0 || time.Since(startTime) >= timeout || !timing.Sleep(ctx, nearCopyPollInterval) {
+		backlog := sums["nuvola_near_copy_backlog"]
+		for _, name := range otherGauges {
+			backlog += sums[name]
+		}
+		if backlog == 0 || time.Since(startTime) >= timeout || !timing.Sleep(ctx, nearCopyPollInterval) {
 			return fmt.Sprintf("after %s, %d nodes have %.0f near copies of %.0f MB, have received %.0f MB for them, and have a backlog of %.0f",
 				time.Since(startTime).Round(time.Second), answerCount, sums["nuvola_near_copies"], sums["nuvola_near_copy_bytes"]/1e6,
 				sums["nuvola_near_copy_received_bytes_total"]/1e6, backlog)
