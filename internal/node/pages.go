@@ -30,6 +30,7 @@ func (n *node) buildPages() *pages.Keeper {
 		},
 		Signers:          n.archive.Keeper.Signers,
 		Logger:           n.logger,
+		Now:              n.fetcher.Now,
 		GetState:         n.archive.GetState,
 		GetStatus:        n.GetStatus,
 		HasSpareCapacity: n.hasSpareCapacity,

@@ -35,7 +35,7 @@ func (k *Keeper) expirePages(ctx context.Context) {
 		}
 	}
 	var due []*commitment.RunRoot
-	k.accessCatalog(func(runs *catalog) { due = runs.listDueRuns(held, time.Now()) })
+	k.accessCatalog(func(runs *catalog) { due = runs.listDueRuns(held, k.node.Now()) })
 	for _, root := range due {
 		if k.isRunHeld(ctx, root) {
 			k.accessCatalog(func(runs *catalog) { runs.confirmRun(root) })
@@ -76,7 +76,7 @@ func (k *Keeper) isRunHeld(ctx context.Context, root *commitment.RunRoot) bool {
 }
 
 // deleteSurplus makes room on a node without capacity. It deletes those of its farthest pages that it no longer owns,
-// if all of their owners have just claimed to hold them.
+// if all of their owners have just claimed to hold them, or if no reader is referred to the node for them.
 func (k *Keeper) deleteSurplus(ctx context.Context) {
 	entries := k.listPages()
 	if len(entries) == 0 || k.hasCapacity() {
@@ -84,13 +84,17 @@ func (k *Keeper) deleteSurplus(ctx context.Context) {
 	}
 	view := k.buildView(time.Now())
 	var farthest []*pagesync.Page
+	var surplus []content.ID
 	for _, entry := range entries[max(0, len(entries)-maxSurveyCount):] {
-		if page := (&pagesync.Page{ID: entry.ID}); !view.TakeCensus(page).IsOwner {
+		switch page := (&pagesync.Page{ID: entry.ID}); {
+		case view.TakeCensus(page).IsOwner:
+		case k.node.Table.IsNeighbor(entry.ID.Position()):
 			farthest = append(farthest, page)
+		default:
+			surplus = append(surplus, entry.ID)
 		}
 	}
 	k.node.Placer.SurveyOwners(ctx, view, farthest)
-	var surplus []content.ID
 	for _, page := range farthest {
 		if census := view.TakeCensus(page); !census.IsOwner && census.HeldCount >= view.CopyCount {
 			surplus = append(surplus, page.ID)

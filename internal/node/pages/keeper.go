@@ -36,6 +36,8 @@ type Node struct {
 	Signers *commitment.PolicyTracker
 	Logger  *slog.Logger
 
+	// Now is the wall clock, by which runs expire.
+	Now              func() time.Time
 	GetState         func() *commitment.State
 	GetStatus        func() wire.Status
 	HasSpareCapacity func() bool

@@ -100,6 +100,10 @@ func (k *Keeper) repairPages(ctx context.Context, state *repairState) {
 	previous := state.pages
 	state.pages = make(map[content.ID]*heldPage, len(previous))
 	entries := k.listPages()
+	// The table lacks the owners of a page outside the neighborhood.
+	entries = slices.DeleteFunc(entries, func(entry store.Entry) bool {
+		return !k.node.Table.IsNeighbor(entry.ID.Position())
+	})
 	// Peers may already have let a contained run expire, and would decline each copy after its transfer.
 	k.accessCatalog(func(runs *catalog) {
 		entries = slices.DeleteFunc(entries, func(entry store.Entry) bool {

@@ -72,7 +72,7 @@ func (k *Keeper) addRoot(encoded []byte) (isNew bool, err error) {
 		return false, err
 	}
 	k.accessCatalog(func(runs *catalog) {
-		isNew = runs.generation == policy.GetGeneration() && runs.addRoot(root, time.Now())
+		isNew = runs.generation == policy.GetGeneration() && runs.addRoot(root, k.node.Now())
 	})
 	return isNew, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -33,22 +34,38 @@ const (
 	pageAuditInterval = 10 * time.Second
 	// auditOwnerCount owners are asked first. Only if none holds a page are all its candidates asked.
 	auditOwnerCount = 2
+	// For silenceTimeout, a silent node of unknown status is taken for one of an earlier release.
+	silenceTimeout = 10 * time.Minute
 	// announcementCount random nodes get a new root, and pass it on.
 	announcementCount = 32
 )
 
-var errNoPageCapacity = errors.New("too few nodes hold or accept index pages: they are full, down or of an earlier release")
+var errNoPageCapacity = errors.New("too few nodes accept index pages: the others are full, down or outdated")
 
 // listPageNodes returns the nodes that can store pages.
 func (p *runPublisher) listPageNodes(ctx context.Context) (peers []pagesync.Peer) {
 	nodes, _ := p.waitForNodes(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	maps.DeleteFunc(p.silenceTimes, func(_ wire.Contact, at time.Time) bool { return time.Since(at) > silenceTimeout })
 	for _, node := range nodes {
 		// A node that the crawl has not asked may support pages, and is silent otherwise.
-		if node.Status == nil || pagesync.CanStorePages(node.Status) {
+		if node.Status == nil && p.silenceTimes[node.Contact].IsZero() ||
+			node.Status != nil && pagesync.CanStorePages(node.Status) {
 			peers = append(peers, pagesync.Peer{Contact: node.Contact})
 		}
 	}
 	return peers
+}
+
+// surveyOwners is pagesync.Placer.SurveyOwners, and remembers the silent nodes for later views.
+func (p *runPublisher) surveyOwners(ctx context.Context, view *pagesync.View, pages []*pagesync.Page) {
+	p.placer.SurveyOwners(ctx, view, pages)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, silent := range view.ListDown() {
+		p.silenceTimes[silent] = time.Now()
+	}
 }
 
 // buildPageView returns the owners on which a page is saved. They bring it to the target number of copies.
@@ -67,7 +84,7 @@ func (p *runPublisher) checkCapacity(ctx context.Context, root *commitment.RunRo
 		pages = append(pages, &pagesync.Page{ID: content.PageID(root, index.GetFirstPage(root, pageIndex))})
 	}
 	view := p.buildPageView(ctx)
-	p.placer.SurveyOwners(ctx, view, pages)
+	p.surveyOwners(ctx, view, pages)
 	for _, page := range pages {
 		if census := view.TakeCensus(page); census.HeldCount+census.LackingCount < network.SavedCopies {
 			return errNoPageCapacity
@@ -96,7 +113,7 @@ func (p *runPublisher) placePages(
 	}
 	view := p.buildPageView(ctx)
 	for range maxPlacementRoundCount {
-		p.placer.SurveyOwners(ctx, view, pages)
+		p.surveyOwners(ctx, view, pages)
 		p.placer.SendPages(ctx, view, pages, func(id content.ID) []byte {
 			encoded, _ := readers[id]() // The page then lacks holders, and the error is returned below.
 			return encoded
@@ -161,7 +178,7 @@ func (p *runPublisher) auditPages(ctx context.Context, audited []auditedPage) {
 	}
 	view := pagesync.NewView(p.listPageNodes(ctx), p.Network.SubnetLimits)
 	for _, view.CopyCount = range []int{auditOwnerCount, pagesync.MaxOwnerRank} {
-		p.placer.SurveyOwners(ctx, view, pages)
+		p.surveyOwners(ctx, view, pages)
 		pages = slices.DeleteFunc(pages, func(page *pagesync.Page) bool { return view.TakeCensus(page).HeldCount > 0 })
 	}
 	for _, page := range pages {

@@ -46,6 +46,8 @@ type runPublisher struct {
 	generation int
 	// lostRuns are saved, and have lost a page since.
 	lostRuns map[index.RunID]bool
+	// silenceTimes has when each node last failed to answer a request for pages.
+	silenceTimes map[wire.Contact]time.Time
 }
 
 // newRunPublisher returns nil unless the bridge publishes the index to real nodes.
@@ -61,9 +63,10 @@ func (b *bridge) newRunPublisher(directory string) *runPublisher {
 			Streams:             remote.senders[socketCount-1].Streams,
 			MaxConcurrentOffers: maxConcurrentPageOffers,
 		},
-		files:    runfile.NewBuilder(directory, b.follower.GetTile, b.readEntries),
-		roots:    map[index.RunID]*commitment.RunRoot{},
-		lostRuns: map[index.RunID]bool{},
+		files:        runfile.NewBuilder(directory, b.follower.GetTile, b.readEntries),
+		roots:        map[index.RunID]*commitment.RunRoot{},
+		lostRuns:     map[index.RunID]bool{},
+		silenceTimes: map[wire.Contact]time.Time{},
 	}
 }
 
@@ -158,7 +161,7 @@ func (p *runPublisher) publishRuns(ctx context.Context, isSelected func(index.Ru
 	for ctx.Err() == nil {
 		_, pending := p.listPending(p.getFinalCount())
 		pending = slices.DeleteFunc(pending, func(run index.RunID) bool { return !isSelected(run) })
-		run, _, isFound := schedule.SelectRun(pending, time.Now())
+		run, isFound := schedule.SelectRun(pending, time.Now())
 		if !isFound {
 			timing.Sleep(ctx, runPollInterval)
 			continue

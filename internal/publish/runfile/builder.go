@@ -21,6 +21,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/shirou/gopsutil/v4/disk"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -37,6 +38,8 @@ const (
 	batchLevel = index.MinStoredLevel - index.LevelStep
 	// A builder uses 1 in coreDivisor cores, which leaves the others to checkpoints and blocks.
 	coreDivisor = 4
+	// reservedBytes of the disk stay free, because a signer that cannot write signs no checkpoint.
+	reservedBytes = 128 << 20
 	// resultDepth blocks after its end, the result of a run that another contains is of no use to a bridge that lags.
 	resultDepth = 2 << index.MaxStoredLevel
 )
@@ -111,7 +114,19 @@ func (b *Builder) buildFirstMissing(ctx context.Context, run index.RunID) error 
 	return nil
 }
 
+// checkFreeSpace returns nil if a file of size bytes leaves reservedBytes free.
+func (b *Builder) checkFreeSpace(size int64) error {
+	usage, err := disk.Usage(filepath.Dir(b.directory))
+	if err == nil && usage.Free < uint64(size)+reservedBytes {
+		err = fmt.Errorf("%s has %d free bytes, expected %d", usage.Path, usage.Free, size+reservedBytes)
+	}
+	return err
+}
+
 func (b *Builder) buildBatch(ctx context.Context, run index.RunID) error {
+	if err := b.checkFreeSpace(0); err != nil {
+		return err
+	}
 	hashes, err := b.getTile(run.FirstNumber / commitment.TileSize)
 	if err != nil {
 		return err
@@ -146,6 +161,7 @@ func (b *Builder) buildBatch(ctx context.Context, run index.RunID) error {
 
 func (b *Builder) mergeChildren(ctx context.Context, run index.RunID) error {
 	var files []*File
+	var size int64
 	for _, child := range run.ListChildren() {
 		file, err := openFile(b.getPath(child, entriesSuffix))
 		if err != nil {
@@ -153,13 +169,17 @@ func (b *Builder) mergeChildren(ctx context.Context, run index.RunID) error {
 		}
 		defer file.Close()
 		files = append(files, file)
+		size += file.size
+	}
+	if err := b.checkFreeSpace(size); err != nil {
+		return err
 	}
 	return writeFile(b.getPath(run, entriesSuffix), func(output *bufio.Writer) error {
 		return mergeFiles(ctx, files, output)
 	})
 }
 
-// WriteResult stores what the builder's owner has concluded about run. Concurrent calls must have distinct runs.
+// WriteResult stores what the builder's owner has concluded about run.
 func (b *Builder) WriteResult(run index.RunID, result []byte) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

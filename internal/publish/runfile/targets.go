@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/index"
-	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -48,8 +47,8 @@ type Schedule struct {
 	failures map[index.RunID]failure
 }
 
-// SelectRun returns the first of pending that is due. If there is none, dueTime is when that changes, or zero.
-func (s *Schedule) SelectRun(pending []index.RunID, now time.Time) (_ index.RunID, dueTime time.Time, isFound bool) {
+// SelectRun returns the first of pending that is due.
+func (s *Schedule) SelectRun(pending []index.RunID, now time.Time) (_ index.RunID, isFound bool) {
 	for run := range s.failures {
 		if !slices.Contains(pending, run) {
 			delete(s.failures, run)
@@ -57,11 +56,10 @@ func (s *Schedule) SelectRun(pending []index.RunID, now time.Time) (_ index.RunI
 	}
 	for _, run := range pending {
 		if !now.Before(s.failures[run].dueTime) {
-			return run, time.Time{}, true
+			return run, true
 		}
-		dueTime = timing.GetEarlier(dueTime, s.failures[run].dueTime)
 	}
-	return index.RunID{}, dueTime, false
+	return index.RunID{}, false
 }
 
 // RecordFailure delays run, and returns the time since its first failure.

@@ -49,7 +49,7 @@ func (s *service) buildStoredRuns(ctx context.Context) error {
 			}
 			isChanged = false
 		}
-		run, _, isFound := schedule.SelectRun(pending, time.Now())
+		run, isFound := schedule.SelectRun(pending, time.Now())
 		if !isReady || !isFound {
 			timing.Sleep(ctx, runPollInterval)
 			continue

@@ -104,6 +104,16 @@ func NewView(peers []Peer, limits network.SubnetLimits) *View {
 	return &View{limits: limits, peers: peers}
 }
 
+// ListDown returns the peers that are down, among them those that have failed a request of a Placer.
+func (v *View) ListDown() (down []wire.Contact) {
+	for _, peer := range v.peers {
+		if peer.IsDown {
+			down = append(down, peer.Contact)
+		}
+	}
+	return down
+}
+
 // walkCandidates yields the peers that can own a page, closest first.
 func (v *View) walkCandidates(id content.ID) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
