@@ -30,7 +30,7 @@ func (n *Node) HasPage(page *index.Page) bool {
 func SortByPageDistance(nodes []*Node, page *index.Page) []*Node {
 	position := content.PageID(page.Root, page.Prefix).Position()
 	return slices.SortedFunc(slices.Values(nodes), func(a, b *Node) int {
-		return cmp.Compare(a.Contact.Position^position, b.Contact.Position^position)
+		return cmp.Compare(a.Position^position, b.Position^position)
 	})
 }
 
