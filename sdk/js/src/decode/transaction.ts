@@ -1,5 +1,5 @@
 // The input is verified, so its structure is the one that consensus accepted.
-import { secp256k1 } from '@noble/curves/secp256k1.js';
+import { schnorr } from '@noble/curves/secp256k1.js';
 import { keccak_256 } from '@noble/hashes/sha3.js';
 
 import { ADDRESS_SIZE, concatBytes, decodeInteger, EMPTY_BYTES, encodeHex, formatQuantity, type Hex } from '../bytes.js';
@@ -178,11 +178,24 @@ function computeGasPrice({ gasPrice, maxFeePerGas, maxPriorityFeePerGas }: Trans
   return price < BigInt(maxFeePerGas) ? formatQuantity(price) : maxFeePerGas;
 }
 
+/**
+ * Returns (sR - eG) / r, as in section 4.1.6 of SEC 1, or throws. The library's own function would add its signing, DER
+ * and HMAC code to the bundle, whereas `schnorr` has only the curve.
+ */
+export function recoverPublicKey(r: bigint, s: bigint, parity: number, digest: Uint8Array): Uint8Array {
+  const { Point } = schnorr;
+  const { Fn } = Point;
+  assertValid(Fn.isValidNot0(r) && Fn.isValidNot0(s) && (parity === 0 || parity === 1), 'the signature is out of range');
+  const noncePoint = Point.fromBytes(concatBytes(Uint8Array.of(2 + parity), Fn.toBytes(r)));
+  const inverse = Fn.inv(r);
+  const key = Point.BASE.mulAddUnsafe(Fn.create(-decodeInteger(digest) * inverse), noncePoint, Fn.mul(s, inverse));
+  return key.toBytes(false); // It throws for the point at infinity.
+}
+
 /** Like geth, returns the zero address for an invalid signature, which only generated ledgers have. */
 function recoverSender({ r, s }: Transaction, parity: number, digest: Uint8Array): Hex {
   try {
-    const signature = new secp256k1.Signature(BigInt(r), BigInt(s), parity);
-    return deriveAddress(signature.recoverPublicKey(digest).toBytes(false).subarray(1));
+    return deriveAddress(recoverPublicKey(BigInt(r), BigInt(s), parity, digest).subarray(1));
   } catch {
     return encodeHex(new Uint8Array(ADDRESS_SIZE));
   }
