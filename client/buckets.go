@@ -15,6 +15,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/indexfetch"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -36,8 +37,8 @@ var (
 	// ErrNoIndex means that the network file has no transaction index, or that the client trusts a pinned root in place
 	// of the signers. It matches ErrUnavailable.
 	ErrNoIndex = fmt.Errorf("%w: no transaction index", ErrUnavailable)
-	// ErrOutsideIndex means that an answer needs blocks from before the start of the index, or older than the newest
-	// index.RecentBlockCount. It matches ErrUnavailable.
+	// ErrOutsideIndex means that an answer needs blocks from before the start of the index, or blocks for which several
+	// nodes know no run. It matches ErrUnavailable.
 	ErrOutsideIndex = fmt.Errorf("%w: outside the transaction index", ErrUnavailable)
 )
 
@@ -46,6 +47,11 @@ type indexState struct {
 	setting *network.TransactionIndex
 	// getCache returns verified buckets, some of which may be of replaced blocks.
 	getCache func() *lru.Cache[bucketKey, content.Bucket]
+	// getPageCache returns the first bucket that each query has read of a stored run.
+	getPageCache func() *lru.Cache[pageBucketKey, index.StoredBucket]
+	roots        rootCache
+	slotPeers    slotPeers
+	nodes        *indexfetch.NodeReader
 }
 
 type bucketKey struct {
@@ -54,11 +60,18 @@ type bucketKey struct {
 	number           uint64
 }
 
-func newIndexState(setting *network.TransactionIndex) indexState {
-	return indexState{setting, sync.OnceValue(func() *lru.Cache[bucketKey, content.Bucket] {
-		cache, _ := lru.New[bucketKey, content.Bucket](cachedBucketCount) // It fails only if the size is not positive.
-		return cache
-	})}
+func newIndexState(setting *network.TransactionIndex, fetcher *fetch.Fetcher) *indexState {
+	return &indexState{
+		setting:      setting,
+		getCache:     sync.OnceValue(newBucketCache[bucketKey, content.Bucket]),
+		getPageCache: sync.OnceValue(newBucketCache[pageBucketKey, index.StoredBucket]),
+		nodes:        indexfetch.NewNodeReader(fetcher),
+	}
+}
+
+func newBucketCache[Key comparable, Bucket any]() *lru.Cache[Key, Bucket] {
+	cache, _ := lru.New[Key, Bucket](cachedBucketCount) // It fails only if the size is not positive.
+	return cache
 }
 
 // HasIndex reports whether the client can use the transaction index.
@@ -72,12 +85,6 @@ func (c *Client) requireIndex() error {
 		return fmt.Errorf("%w: the network file has no field transaction_index", ErrNoIndex)
 	}
 	return nil
-}
-
-// getIndexStart returns the oldest block that the index covers under the newest known checkpoint.
-func (c *Client) getIndexStart() uint64 {
-	blockCount := c.fetcher.GetNewestCheckpoint().BlockCount()
-	return max(c.index.setting.FromBlock, blockCount-min(blockCount, index.RecentBlockCount))
 }
 
 // getSlotStart returns the oldest block that the slots keep under the newest known checkpoint.
@@ -122,7 +129,7 @@ func (c *Client) readBuckets(ctx context.Context, requested bucketRange) ([]cont
 		return nil, err
 	}
 	if c.signers.GetPolicy().GetGeneration() != r.signerGeneration {
-		return nil, fmt.Errorf("%w: the signers changed during the query", ErrUnavailable)
+		return nil, errSignersChanged
 	}
 	return r.buckets, nil
 }
@@ -203,7 +210,8 @@ func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash led
 	for missing.count > 0 {
 		query := content.BucketQuery{Prefix: r.prefix, Count: min(missing.count, content.MaxBucketCount)}
 		key := content.Key{Kind: content.KindBucket, Index: query.Encode()}
-		piece, err := r.client.fetchOfBlock(ctx, key, missing.newest, hash)
+		seeds := r.client.selectSlotSeeds(missing.newest, r.prefix)
+		piece, err := r.client.fetchResultOfBlock(ctx, fetch.Request{Key: key, Seeds: seeds}, missing.newest, hash)
 		if err != nil {
 			return fmt.Errorf("index of block %d: %w", missing.newest, err)
 		}
@@ -215,6 +223,9 @@ func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash led
 				piece.Number,
 				missing.newest,
 			)
+		}
+		if missing.newest >= r.client.getSlotStart() {
+			r.client.index.slotPeers.recordSender(missing.newest, seeds, piece.Sender)
 		}
 		for _, bucket := range piece.Buckets {
 			r.client.index.getCache().Add(r.getKey(bucket.Root.FirstNumber), bucket)
@@ -251,14 +262,21 @@ func (c *Client) fetchOfBlock(
 	number uint64,
 	hash ledger.Hash,
 ) (*content.Piece, error) {
-	key.Reference = selectReference(number, hash)
+	return getPiece(c.fetchResultOfBlock(ctx, fetch.Request{Key: key}, number, hash))
+}
+
+func (c *Client) fetchResultOfBlock(
+	ctx context.Context, request fetch.Request, number uint64, hash ledger.Hash,
+) (*fetch.Result, error) {
+	request.Key.Reference = selectReference(number, hash)
+	request.NumberHint = number
 	for deadline := time.Now().Add(DefaultTimeout); ; {
-		piece, err := getPiece(c.fetchKey(ctx, fetch.Request{Key: key, NumberHint: number}))
+		result, err := c.fetchKey(ctx, request)
 		switch {
 		case errors.Is(err, ErrNotFound):
 			return nil, errReplaced
 		case !errors.Is(err, ErrNotYetAvailable):
-			return piece, err
+			return result, err
 		case time.Now().After(deadline) || !timing.Sleep(ctx, newBlockRetryDelay):
 			return nil, fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
 		}

@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/ethereum/go-ethereum/common"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/ledger"
@@ -76,8 +78,14 @@ func queryRange[T any](
 		return none, fmt.Errorf("first block %d is above last block %d", first, number)
 	}
 	return repeatAfterReorganization(func() (T, error) {
-		header, err := c.Fetch(ctx, content.KindHeader, last)
-		if err != nil {
+		var header *content.Piece
+		group, ctx := errgroup.WithContext(ctx)
+		group.Go(func() error { return c.requireSigners(ctx) })
+		group.Go(func() (err error) {
+			header, err = c.Fetch(ctx, content.KindHeader, last)
+			return err
+		})
+		if err := group.Wait(); err != nil {
 			return none, err
 		}
 		if first > header.Number {
@@ -91,14 +99,98 @@ func queryRange[T any](
 func (c *Client) readCandidates(
 	ctx context.Context, address common.Address, first uint64, last *content.Piece,
 ) ([]CandidateBlock, error) {
-	buckets, err := c.readAddressBuckets(ctx, address, first, last.Number, last.Hash)
+	view, err := c.getIndexView()
 	if err != nil {
 		return nil, err
 	}
-	candidates := slices.DeleteFunc(convertBuckets(buckets, address), func(candidate CandidateBlock) bool {
-		return len(candidate.transactionIndexes) == 0
+	if start := c.index.setting.FromBlock; first < start {
+		return nil, fmt.Errorf("%w: the range starts at block %d, and the index at block %d", ErrOutsideIndex, first, start)
+	}
+	blocks := index.Range{First: first, End: last.Number + 1}
+	plan, err := view.planReads(ctx, blocks)
+	if err != nil {
+		return nil, err
+	}
+	if len(plan.Gaps) > 0 {
+		return nil, describeGaps(plan.Gaps)
+	}
+	var stored []CandidateBlock
+	var buckets []content.Bucket
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		stored, err = view.readStoredCandidates(ctx, address, plan.Runs, blocks)
+		return err
 	})
+	if !plan.Blocks.IsEmpty() {
+		group.Go(func() (err error) {
+			buckets, err = c.readAddressBuckets(ctx, address, plan.Blocks.First, last)
+			return err
+		})
+	}
+	if err := cmp.Or(group.Wait(), view.checkSigners()); err != nil {
+		return nil, err
+	}
+	if !descendsFromRuns(last, buckets, plan.Runs) {
+		return nil, errReplaced
+	}
+	return limitCandidates(append(stored, convertBuckets(buckets, address)...))
+}
+
+// descendsFromRuns reports whether last, which ends buckets, is of the chain of runs. Those are final, so another
+// chain has been replaced since last was fetched.
+func descendsFromRuns(last *content.Piece, buckets []content.Bucket, runs []*commitment.RunRoot) bool {
+	if len(runs) == 0 || last.Finalized {
+		return true
+	}
+	newestHash := runs[len(runs)-1].LastHash
+	return newestHash == last.Hash || len(buckets) > 0 && newestHash == buckets[0].Root.ParentHash
+}
+
+// limitCandidates removes the blocks without a transaction.
+func limitCandidates(candidates []CandidateBlock) ([]CandidateBlock, error) {
+	transactionCount := 0
+	for _, candidate := range candidates {
+		transactionCount += len(candidate.transactionIndexes)
+	}
+	if transactionCount > MaxHistoryLength {
+		return nil, ErrTooManyTransactions
+	}
+	return slices.DeleteFunc(candidates, func(block CandidateBlock) bool { return len(block.transactionIndexes) == 0 }), nil
+}
+
+// readStoredCandidates returns the candidates of address in those of blocks that are in runs, in order.
+func (v indexView) readStoredCandidates(
+	ctx context.Context, address common.Address, runs []*commitment.RunRoot, blocks index.Range,
+) (candidates []CandidateBlock, err error) {
+	var mutex sync.Mutex
+	var positions []index.Position
+	reader := v.newPositionReader(index.ComputeFingerprint(address[:]), func(found []index.Position) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		positions = append(positions, found...)
+	})
+	if err := reader.readRuns(ctx, runs, blocks); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(positions, func(a, b index.Position) int {
+		return cmp.Or(cmp.Compare(a.BlockNumber, b.BlockNumber), cmp.Compare(a.TransactionIndex, b.TransactionIndex))
+	})
+	for _, position := range positions {
+		if len(candidates) == 0 || candidates[len(candidates)-1].Number != position.BlockNumber {
+			candidates = append(candidates, CandidateBlock{Number: position.BlockNumber})
+		}
+		block := &candidates[len(candidates)-1]
+		block.transactionIndexes = append(block.transactionIndexes, position.TransactionIndex)
+	}
 	return candidates, nil
+}
+
+// readAddressBuckets returns the buckets of address in the runs of the single blocks from first up to last.
+func (c *Client) readAddressBuckets(
+	ctx context.Context, address common.Address, first uint64, last *content.Piece,
+) ([]content.Bucket, error) {
+	prefix := index.ComputeFingerprint(address[:])[0]
+	return c.readBuckets(ctx, bucketRange{prefix: prefix, first: first, last: last.Number, lastHash: last.Hash})
 }
 
 // convertBuckets returns one element for each of buckets, which are those of single blocks.

@@ -113,7 +113,7 @@ type Client struct {
 	finder       nodeFinder
 	routes       fetch.Routes
 	writer       stateWriter
-	index        indexState
+	index        *indexState
 	isPinChecked atomic.Bool
 }
 
@@ -123,7 +123,7 @@ func New(config *network.Config, options Options) (*Client, error) {
 		return nil, fmt.Errorf("confirmations is %d, expected 0 to %d", *count, commitment.PendingConfirmations)
 	}
 	c := &Client{options: options, networkID: config.ID, filePolicy: config.Policy(), contacts: routing.NewContactCache(convertBootnodes(config.Bootnodes), config.Seeds...)}
-	c.index = newIndexState(config.TransactionIndex)
+	c.index = newIndexState(config.TransactionIndex, &c.fetcher)
 	c.socket.initialize(config.ID, options.WrapSocket)
 	c.finder.initialize(config, options, &c.socket, c.contacts)
 	c.routes = fetch.Routes{

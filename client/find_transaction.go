@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +15,6 @@ import (
 // ErrTransactionNotFound means that no block of a fresh signed checkpoint has the transaction, by proofs that cover
 // the whole ledger. A later block can still have it, so the error matches ErrNotYetAvailable.
 var ErrTransactionNotFound = fmt.Errorf("%w: no signed block has the transaction", ErrNotYetAvailable)
-
-// errNotInRange is a complete search without a result.
-var errNotInRange = errors.New("the blocks do not have the transaction")
 
 // FindTransaction is FetchItem for the transaction with the given hash, which it looks up in the transaction index.
 // If the index does not have it, the error is ErrOutsideIndex, or ErrTransactionNotFound if the index covers the whole
@@ -38,25 +34,36 @@ func (c *Client) searchSignedBlocks(ctx context.Context, hash ledger.Hash) (*con
 	if _, err := c.FetchCheckpoint(ctx); err != nil {
 		return nil, err
 	}
-	checkpoint := c.fetcher.GetNewestCheckpoint()
+	view, err := c.getIndexView()
+	if err != nil {
+		return nil, err
+	}
+	checkpoint := view.checkpoint
 	// A result shows its own freshness, and only an absence needs that of the checkpoint.
 	_, staleErr := c.fetcher.GetFreshCheckpoint(time.Now(), c.fetcher.Now())
-	searched := bucketRange{first: c.getIndexStart(), last: checkpoint.BlockCount() - 1}
-	if searched.first >= checkpoint.BlockCount() {
-		return nil, fmt.Errorf("%w: it starts at block %d", ErrOutsideIndex, searched.first)
+	blocks := index.Range{First: c.index.setting.FromBlock, End: checkpoint.BlockCount()}
+	if blocks.IsEmpty() {
+		return nil, fmt.Errorf("%w: it starts at block %d", ErrOutsideIndex, blocks.First)
 	}
-	searched.lastHash, _ = checkpoint.GetUnconfirmedHash(searched.last)
-	switch piece, err := c.searchRange(ctx, hash, searched); {
+	search := &transactionSearch{indexView: view, hash: hash, blocks: blocks}
+	search.lastHash, _ = checkpoint.GetUnconfirmedHash(blocks.End - 1)
+	switch piece, gaps, err := search.run(ctx); {
 	case !errors.Is(err, errNotInRange):
 		return piece, err
 	case staleErr != nil:
 		return nil, staleErr
-	case searched.first > 0:
-		return nil, fmt.Errorf("%w: it is not in blocks %d to %d, and the index covers no earlier block",
-			ErrOutsideIndex, searched.first, searched.last)
+	case len(gaps) > 0:
+		return nil, describeGaps(gaps)
+	case blocks.First > 0:
+		return nil, fmt.Errorf("%w: it is not in blocks %v, and the index covers no earlier block", ErrOutsideIndex, blocks)
 	default:
 		return nil, ErrTransactionNotFound
 	}
+}
+
+// describeGaps returns the error of a query that needs gaps, which are in order.
+func describeGaps(gaps []index.Range) error {
+	return fmt.Errorf("%w: no run covers blocks %v", ErrOutsideIndex, gaps[len(gaps)-1])
 }
 
 // searchRange searches the blocks of the slots first, which are cheaper and likelier.
@@ -112,16 +119,28 @@ func (c *Client) searchBuckets(
 	return nil, buckets[0].Root.ParentHash, errNotInRange
 }
 
-// checkCandidate returns nil and no error if only the fingerprint of the transaction at position matches.
-func (c *Client) checkCandidate(
-	ctx context.Context, hash ledger.Hash, bucket content.Bucket, position index.Position,
+// readCandidateItem returns nil and no error if only the fingerprint of the transaction at position matches.
+// blockHash is zero for a final block.
+func (c *Client) readCandidateItem(
+	ctx context.Context, hash ledger.Hash, position index.Position, blockHash ledger.Hash,
 ) (*content.Piece, error) {
 	key := content.Key{Kind: content.KindItem, Index: position.TransactionIndex}
-	piece, err := c.fetchOfBlock(ctx, key, position.BlockNumber, bucket.Root.LastHash)
+	piece, err := c.fetchOfBlock(ctx, key, position.BlockNumber, blockHash)
 	if err != nil {
 		return nil, err
 	}
 	if hasHash, err := piece.Item.HasHash(hash); !hasHash {
+		return nil, err
+	}
+	return piece, nil
+}
+
+// checkCandidate is readCandidateItem for a block that may not be final.
+func (c *Client) checkCandidate(
+	ctx context.Context, hash ledger.Hash, bucket content.Bucket, position index.Position,
+) (*content.Piece, error) {
+	piece, err := c.readCandidateItem(ctx, hash, position, bucket.Root.LastHash)
+	if piece == nil {
 		return nil, err
 	}
 	// Only a fetch by number shows that the block is canonical and has its confirmations.
@@ -130,74 +149,4 @@ func (c *Client) checkCandidate(
 		return nil, errReplaced
 	}
 	return piece, err
-}
-
-// maxRequiredDepth bounds the blocks below the head that a wait needs in the index if they are not final, or if it has
-// no first block. The rest of the index is the time that the wait may lag without an error.
-const maxRequiredDepth = index.RecentBlockCount / 2
-
-// WaitForTransaction returns the transaction with the given hash once its block has Options.Confirmations. It reads
-// one bucket for each new block, and outlasts failures of the mesh until ctx ends. It does not search before
-// firstBlock, which should be a block from before the transaction was sent. With 0 it searches the whole index.
-// The error is ErrOutsideIndex if the index lacks the transaction, and a block has left it unsearched: one from
-// firstBlock on, or with 0 from 256 blocks below the first head on.
-func (c *Client) WaitForTransaction(ctx context.Context, hash ledger.Hash, firstBlock uint64) (*content.Piece, error) {
-	if err := c.requireIndex(); err != nil {
-		return nil, err
-	}
-	// Without the deadline of ctx, a read of an unavailable bucket has DefaultTimeout, and newer blocks get their turn.
-	searchContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	defer cancel()
-	defer context.AfterFunc(ctx, cancel)()
-	wait := transactionWait{client: c, hash: hash, firstBlock: firstBlock}
-	lastErr := errNotInRange
-	for latest, err := range c.followFinality(ctx) {
-		if err == nil {
-			var piece *content.Piece
-			if piece, err = wait.searchChain(searchContext, latest); err == nil {
-				return piece, nil
-			}
-		}
-		if errors.Is(err, ErrClosed) || errors.Is(err, ErrUpgradeRequired) || errors.Is(err, ErrOutsideIndex) {
-			return nil, err
-		}
-		if ctx.Err() == nil {
-			lastErr = err
-		}
-	}
-	return nil, fmt.Errorf("transaction %v: %w: %s: %w", hash, ErrUnavailable, lastErr.Error(), ctx.Err())
-}
-
-// transactionWait is a WaitForTransaction in progress.
-type transactionWait struct {
-	client     *Client
-	hash       ledger.Hash
-	firstBlock uint64
-	// requiredBlock is the oldest block that the wait still has to search. It is nil before the first head.
-	requiredBlock *uint64
-}
-
-// searchChain searches latest and its ancestors. It returns errNotInRange if a later block can have the transaction.
-func (w *transactionWait) searchChain(ctx context.Context, latest finalityHead) (*content.Piece, error) {
-	c := w.client
-	end := latest.Number + 1
-	oldestRequired := end - min(end, maxRequiredDepth)
-	if w.requiredBlock == nil {
-		w.requiredBlock = new(cmp.Or(w.firstBlock, max(oldestRequired, c.index.setting.FromBlock)))
-	}
-	searched := bucketRange{first: max(w.firstBlock, c.getIndexStart()), last: latest.Number, lastHash: latest.Hash}
-	if searched.first >= end {
-		return nil, errNotInRange
-	}
-	waitForSlot(ctx, latest.Piece)
-	if piece, err := c.searchRange(ctx, w.hash, searched); !errors.Is(err, errNotInRange) {
-		return piece, err
-	}
-	if *w.requiredBlock < searched.first {
-		return nil, fmt.Errorf("transaction %v: %w: it is not in blocks %d to %d, and blocks %d to %d are unsearched",
-			w.hash, ErrOutsideIndex, searched.first, searched.last, *w.requiredBlock, searched.first-1)
-	}
-	// A reorganization can put the transaction in a block that is not final.
-	*w.requiredBlock = max(*w.requiredBlock, oldestRequired, min(end, latest.finalCount))
-	return nil, errNotInRange
 }

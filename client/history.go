@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
-	"maps"
 	"slices"
 
 	"github.com/ethereum/go-ethereum/common"
@@ -48,7 +46,8 @@ type History struct {
 }
 
 // FetchHistory returns the transactions that touch address, from block first up to last. The list is
-// complete, or else the result is an error. A range that starts before the index gives ErrOutsideIndex.
+// complete, or else the result is an error. A range that the index does not cover gives ErrOutsideIndex, and one
+// with over MaxHistoryLength transactions ErrTooManyTransactions.
 func (c *Client) FetchHistory(
 	ctx context.Context,
 	address common.Address,
@@ -70,24 +69,6 @@ func (c *Client) FetchHistory(
 	return history, nil
 }
 
-func (c *Client) readAddressBuckets(
-	ctx context.Context, address common.Address, first, last uint64, lastHash ledger.Hash,
-) ([]content.Bucket, error) {
-	if c.fetcher.IsLeaseExpired() || c.fetcher.GetNewestCheckpoint() == nil {
-		return nil, fmt.Errorf("%w: the index needs a checkpoint of signers with a current lease", ErrUnavailable)
-	}
-	if start := c.getIndexStart(); first < start {
-		return nil, fmt.Errorf(
-			"%w: the range starts at block %d, and the index at block %d",
-			ErrOutsideIndex,
-			first,
-			start,
-		)
-	}
-	prefix := index.ComputeFingerprint(address[:])[0]
-	return c.readBuckets(ctx, bucketRange{prefix: prefix, first: first, last: last, lastHash: lastHash})
-}
-
 // readAddressBlocks returns one element for each of candidates.
 func (c *Client) readAddressBlocks(
 	ctx context.Context,
@@ -103,12 +84,22 @@ func (c *Client) readAddressBlocks(
 			block.Transactions = append(block.Transactions, AddressTransaction{Index: transactionIndex})
 		}
 		blocks[offset] = block
+		// A stored run does not name the hash, so the first read of each block supplies it.
 		if len(block.Transactions) > maxItemsPerBlock {
-			group.Go(func() error { return c.fillFromBlock(ctx, block) })
+			group.Go(func() (err error) {
+				blocks[offset].Hash, err = c.fillFromBlock(ctx, block)
+				return err
+			})
 			continue
 		}
-		for candidate := range block.Transactions {
-			group.Go(func() error { return c.fillFromItem(ctx, block, &block.Transactions[candidate]) })
+		for listed := range block.Transactions {
+			group.Go(func() error {
+				hash, err := c.fillFromItem(ctx, block, &block.Transactions[listed])
+				if listed == 0 {
+					blocks[offset].Hash = hash
+				}
+				return err
+			})
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -131,126 +122,40 @@ func describeFalsePosition(block AddressBlock, transactionIndex uint64) error {
 		ErrUnavailable, transactionIndex, block.Number)
 }
 
-func (c *Client) fillFromItem(ctx context.Context, block AddressBlock, candidate *AddressTransaction) error {
-	piece, err := c.fetchOfBlock(
-		ctx,
-		content.Key{Kind: content.KindItem, Index: candidate.Index},
-		block.Number,
-		block.Hash,
-	)
+// fillFromItem returns the hash of block.
+func (c *Client) fillFromItem(
+	ctx context.Context, block AddressBlock, candidate *AddressTransaction,
+) (hash ledger.Hash, err error) {
+	key := content.Key{Kind: content.KindItem, Index: candidate.Index}
+	piece, err := c.fetchOfBlock(ctx, key, block.Number, block.Hash)
 	if err != nil {
-		return err
+		return hash, err
 	}
 	if piece.Item.Transaction == nil {
-		return describeFalsePosition(block, candidate.Index)
+		return hash, describeFalsePosition(block, candidate.Index)
 	}
 	candidate.Transaction, candidate.Receipt, err = piece.Item.Decode()
-	return err
+	return piece.Hash, err
 }
 
-func (c *Client) fillFromBlock(ctx context.Context, block AddressBlock) error {
+// fillFromBlock returns the hash of block.
+func (c *Client) fillFromBlock(ctx context.Context, block AddressBlock) (hash ledger.Hash, err error) {
 	piece, err := c.fetchOfBlock(ctx, content.Key{Kind: content.KindBlock}, block.Number, block.Hash)
 	if err != nil {
-		return err
+		return hash, err
 	}
 	body, bodyErr := ledger.DecodeBody(piece.Body)
 	receipts, receiptsErr := ledger.DecodeReceipts(piece.Receipts)
 	if err := errors.Join(bodyErr, receiptsErr); err != nil {
-		return err
+		return hash, err
 	}
 	for offset := range block.Transactions {
 		candidate := &block.Transactions[offset]
 		if candidate.Index >= uint64(min(len(body.Transactions), len(receipts))) {
-			return describeFalsePosition(block, candidate.Index)
+			return hash, describeFalsePosition(block, candidate.Index)
 		}
 		candidate.Transaction = body.Transactions[candidate.Index]
 		candidate.Receipt = receipts[candidate.Index]
 	}
-	return nil
-}
-
-// SubscribeAddress yields every block from first on, in order, with those of its transactions that touch address.
-// first is a number or content.Latest. A block whose number does not exceed an earlier one's replaces that block and
-// all after it. The subscription reads one bucket for each block, and never skips one: it yields an error and tries
-// again with the next checkpoint. It ends with ctx or the client, and after ErrNoIndex or ErrOutsideIndex.
-// It reports no replacement of a block before first, so a wallet resumes at the last block's ResumeNumber.
-func (c *Client) SubscribeAddress(
-	ctx context.Context,
-	address common.Address,
-	first content.Reference,
-) iter.Seq2[*AddressBlock, error] {
-	return func(yield func(*AddressBlock, error) bool) {
-		err := c.requireIndex()
-		if _, isByHash := first.Hash(); isByHash {
-			err = errors.New("the first block is a hash, expected a number or latest")
-		}
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		var cursor *addressCursor
-		if number, isByNumber := first.Number(); isByNumber {
-			cursor = newAddressCursor(number)
-		}
-		for latest, err := range c.followFinality(ctx) {
-			var blocks []AddressBlock
-			if err == nil {
-				if cursor == nil {
-					cursor = newAddressCursor(latest.Number)
-				}
-				blocks, err = c.readNewBlocks(ctx, address, cursor, latest.Piece)
-			}
-			for _, block := range blocks {
-				block.ResumeNumber = max(cursor.first, min(block.Number+1, latest.finalCount))
-				if cursor.addBlock(block); ctx.Err() != nil || !yield(&block, nil) {
-					return
-				}
-			}
-			if ctx.Err() != nil || errors.Is(err, ErrClosed) {
-				return
-			}
-			if err != nil && !errors.Is(err, errReplaced) && (!yield(nil, err) || errors.Is(err, ErrOutsideIndex)) {
-				return
-			}
-		}
-	}
-}
-
-// addressCursor is the blocks that a subscription has yielded.
-type addressCursor struct {
-	first, next uint64
-	// hashes has the newest index.RecentBlockCount of them.
-	hashes map[uint64]ledger.Hash
-}
-
-func newAddressCursor(first uint64) *addressCursor {
-	return &addressCursor{first: first, next: first, hashes: map[uint64]ledger.Hash{}}
-}
-
-func (c *addressCursor) addBlock(block AddressBlock) {
-	maps.DeleteFunc(c.hashes, func(number uint64, _ ledger.Hash) bool {
-		return number > block.Number || number+index.RecentBlockCount < block.Number
-	})
-	c.hashes[block.Number] = block.Hash
-	c.next = block.Number + 1
-}
-
-// readNewBlocks returns latest, after those of its ancestors that cursor lacks.
-func (c *Client) readNewBlocks(
-	ctx context.Context, address common.Address, cursor *addressCursor, latest *content.Piece,
-) ([]AddressBlock, error) {
-	if latest.Number < cursor.first || cursor.hashes[latest.Number] == latest.Hash {
-		return nil, nil
-	}
-	waitForSlot(ctx, latest)
-	// Each pass adds one ancestor, and finds the other buckets in the cache.
-	for first := min(cursor.next, latest.Number); ; first-- {
-		buckets, err := c.readAddressBuckets(ctx, address, first, latest.Number, latest.Hash)
-		if err != nil {
-			return nil, err
-		}
-		if first == cursor.first || buckets[0].Root.ParentHash == cursor.hashes[first-1] {
-			return c.readAddressBlocks(ctx, address, convertBuckets(buckets, address))
-		}
-	}
+	return piece.Hash, nil
 }

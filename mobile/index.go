@@ -40,7 +40,7 @@ func NewFindRequest(owner *Client, transactionHash string, timeoutMilliseconds i
 
 // NewWaitRequest is like NewFindRequest, but waits until the transaction is in a block with the client's
 // confirmations. It does not search before firstBlock, which should be a block from before the transaction was sent.
-// The code is CodeOutsideIndex if one of those blocks has left the index unsearched.
+// The code is CodeOutsideIndex if no run of the index covers one of those blocks.
 func NewWaitRequest(owner *Client, transactionHash string, firstBlock, timeoutMilliseconds int64) (*Request, error) {
 	hash, err := parseTransactionHash(transactionHash)
 	err = errors.Join(err, checkBlockNumber("firstBlock", firstBlock))
@@ -119,12 +119,13 @@ func (c *Client) FetchHistory(address string, first int64, last string) (*Histor
 type AddressListener interface {
 	// OnBlock gets every block. One whose number does not exceed an earlier one's replaces that block and all after it.
 	OnBlock(block *AddressBlock)
-	// OnError reports a failure. The subscription continues with the same block, unless the code is CodeOutsideIndex.
+	// OnError reports a failure. The subscription continues with the same block, unless the code is CodeOutsideIndex
+	// or CodeTooManyTransactions.
 	OnError(message string)
 }
 
 // SubscribeAddress passes listener each block from first on, which is a number or "latest", with those of its
-// transactions that touch address. It never skips a block.
+// transactions that touch address. Over 512 blocks behind, it omits most final blocks without one.
 func (c *Client) SubscribeAddress(address, first string, listener AddressListener) (*Subscription, error) {
 	parsedAddress, addressErr := index.ParseAddress(address)
 	firstReference, err := content.ParseReference(first)

@@ -40,6 +40,8 @@ const (
 	CodeWrongPosition = "WRONG_POSITION"
 	// CodeOutsideIndex means that the network has no transaction index, or that the answer needs blocks outside it.
 	CodeOutsideIndex = "OUTSIDE_INDEX"
+	// CodeTooManyTransactions means that a range has over 100,000 transactions of the address, and has to be split.
+	CodeTooManyTransactions = "TOO_MANY_TRANSACTIONS"
 	// CodeCanceled means that the request was canceled or the client was closed.
 	CodeCanceled = "CANCELED"
 	// CodeInvalidArgument means that a retry with the same arguments cannot succeed.
@@ -210,6 +212,8 @@ func classifyError(err error) string {
 		return CodeWrongPosition
 	case errors.Is(err, client.ErrNoIndex), errors.Is(err, client.ErrOutsideIndex):
 		return CodeOutsideIndex
+	case errors.Is(err, client.ErrTooManyTransactions):
+		return CodeTooManyTransactions
 	case errors.Is(err, content.ErrOutsideAnchor):
 		return CodeInvalidArgument
 	default:

@@ -104,11 +104,7 @@ func TestIndexOfALiveLedger(t *testing.T) {
 	mesh := harness.StartDevnet(t, strings.Fields(
 		"--nodes 8 --blocks 40 --block-size 8kB --live-block-size 8kB --block-interval 1s --transfers --index-from 10",
 	)...)
-	sourceConfig, err := devnet.LoadSourceConfig(mesh.Directory)
-	requireNoError(t, err)
-	origin, err := sourceConfig.Open(t.Context())
-	requireNoError(t, err)
-	defer origin.Close()
+	origin := openSource(t, mesh)
 	scan := indextest.ScanBlocks(t, readBlocks(t, origin, 10, 39)...)
 	busiest := listByActivity(scan)[0]
 	hash := slices.MinFunc(slices.Collect(maps.Keys(scan.Hashes)), ledger.Hash.Cmp)
@@ -141,25 +137,36 @@ func TestIndexOfALiveLedger(t *testing.T) {
 		assertFailure(t, run("get", "transaction", ledger.Hash{1}.Hex()), 4, "covers no earlier block")
 	})
 	t.Run("mobile", func(t *testing.T) { checkMobileIndex(t, mesh, scan, busiest, hash) })
-	t.Run("entry nodes", func(t *testing.T) {
-		config, err := network.Load(mesh.NetworkFile)
-		requireNoError(t, err)
-		wallet, err := client.New(&network.Config{
-			ID: config.ID, SignerSets: config.SignerSets, Roots: config.Roots, Lease: config.Lease,
-			EntryURLs: config.EntryURLs, TransactionIndex: config.TransactionIndex,
-		}, client.Options{WrapSocket: func(socket client.Socket) client.Socket { return blockedSocket{socket} }})
-		requireNoError(t, err)
-		defer wallet.Close()
-		piece, err := wallet.FindTransaction(t.Context(), hash)
-		if requireNoError(t, err); piece.Number != scan.Hashes[hash].BlockNumber {
-			t.Errorf("block is %d, expected %v", piece.Number, scan.Hashes[hash])
-		}
-	})
+	t.Run("entry nodes", func(t *testing.T) { checkLookupOverHTTP(t, mesh, scan, hash) })
 	t.Run("SDK", func(t *testing.T) {
 		prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 		runSDKTests(t, "index.test.ts", mesh)
 	})
 	t.Run("subscription", func(t *testing.T) { checkSubscription(t, mesh, origin, busiest) })
+}
+
+func openSource(t *testing.T, mesh *harness.Devnet) source.Source {
+	sourceConfig, err := devnet.LoadSourceConfig(mesh.Directory)
+	requireNoError(t, err)
+	origin, err := sourceConfig.Open(t.Context())
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = origin.Close() })
+	return origin
+}
+
+func checkLookupOverHTTP(t *testing.T, mesh *harness.Devnet, scan indextest.Scan, hash ledger.Hash) {
+	config, err := network.Load(mesh.NetworkFile)
+	requireNoError(t, err)
+	wallet, err := client.New(&network.Config{
+		ID: config.ID, SignerSets: config.SignerSets, Roots: config.Roots, Lease: config.Lease,
+		EntryURLs: config.EntryURLs, TransactionIndex: config.TransactionIndex,
+	}, client.Options{WrapSocket: func(socket client.Socket) client.Socket { return blockedSocket{socket} }})
+	requireNoError(t, err)
+	defer wallet.Close()
+	piece, err := wallet.FindTransaction(t.Context(), hash)
+	if requireNoError(t, err); piece.Number != scan.Hashes[hash].BlockNumber {
+		t.Errorf("block is %d, expected %v", piece.Number, scan.Hashes[hash])
+	}
 }
 
 // checkSubscription follows the head until 4 blocks have been added, and compares the final ones with a scan.
@@ -215,18 +222,19 @@ func (r addressRecorder) offerEvent(event any) {
 	}
 }
 
-func checkMobileIndex(
-	t *testing.T,
-	mesh *harness.Devnet,
-	scan indextest.Scan,
-	address common.Address,
-	hash ledger.Hash,
-) {
+func openMobileClient(t *testing.T, mesh *harness.Devnet) *mobile.Client {
 	networkJSON, err := os.ReadFile(mesh.NetworkFile)
 	requireNoError(t, err)
 	wallet, err := mobile.NewClient(string(networkJSON), nil)
 	requireNoError(t, err)
-	defer wallet.Close()
+	t.Cleanup(func() { _ = wallet.Close() })
+	return wallet
+}
+
+// checkMobileQueries compares a lookup, a wait and a history with scan, which is that of blocks.
+func checkMobileQueries(
+	t *testing.T, wallet *mobile.Client, scan indextest.Scan, address common.Address, hash ledger.Hash, blocks index.Range,
+) {
 	found, findErr := mobile.NewFindRequest(wallet, hash.Hex(), 30_000)
 	awaited, waitErr := mobile.NewWaitRequest(wallet, hash.Hex(), 0, 30_000)
 	requireNoError(t, cmp.Or(findErr, waitErr))
@@ -236,7 +244,7 @@ func checkMobileIndex(
 			t.Errorf("block is %d, expected %v", piece.GetNumber(), scan.Hashes[hash])
 		}
 	}
-	history, err := wallet.FetchHistory(address.Hex(), 10, "39")
+	history, err := wallet.FetchHistory(address.Hex(), int64(blocks.First), fmt.Sprint(blocks.End-1))
 	requireNoError(t, err)
 	var positions []index.Position
 	for blockOffset := range history.CountBlocks() {
@@ -248,6 +256,11 @@ func checkMobileIndex(
 	if !slices.Equal(positions, scan.Addresses[address]) {
 		t.Errorf("positions are %v, expected %v", positions, scan.Addresses[address])
 	}
+}
+
+func checkMobileIndex(t *testing.T, mesh *harness.Devnet, scan indextest.Scan, address common.Address, hash ledger.Hash) {
+	wallet := openMobileClient(t, mesh)
+	checkMobileQueries(t, wallet, scan, address, hash, index.Range{First: 10, End: 40})
 	for first, expected := range map[string]string{"9": mobile.CodeOutsideIndex, "38": "38"} {
 		events := make(addressRecorder, 1)
 		subscription, err := wallet.SubscribeAddress(address.Hex(), first, events)

@@ -28,9 +28,9 @@ func newHistoryCommand(hooks *Hooks) *cobra.Command {
 its sender, recipient or created contract, or as the emitter or a topic of a log.
 Transfers inside a contract call that emit no log, and withdrawals, are not listed.
 
-The network's transaction index covers the newest 512 blocks. The exit code is 0 only if
-the list is provably complete. Otherwise nothing is printed, and the exit code is 3 if
-the range ends above the latest block, or 4 if the index does not cover it.`,
+The exit code is 0 only if the list is provably complete. Otherwise nothing is printed, and
+the exit code is 3 if the range ends above the latest block, 4 if the network's index does
+not cover it or is unavailable, and 1 if it has over 100,000 transactions.`,
 		Example: `  nuvola history 0xd8dA6BF26964aF9D7eEd9e03E53415D37aA96045 --range 1800-
   nuvola history 0xd8dA6BF26964aF9D7eEd9e03E53415D37aA96045 --range 1800-1900 --json`,
 		Args: cobra.ExactArgs(1),

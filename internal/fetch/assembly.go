@@ -217,6 +217,7 @@ func (o *operation) rejectInflatedSizes(result *Result) {
 }
 
 func (o *operation) finishFetch(lastSender *holder, result *Result) {
+	result.Sender = lastSender.query.Contact
 	o.result = result
 	o.resolveDisputes(result.Piece)
 	o.traceStep(lastSender.query.Contact, StepVerified, nil)

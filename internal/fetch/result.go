@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/control"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 )
 
@@ -13,6 +14,8 @@ import (
 type Result struct {
 	*content.Piece
 	Evidence *content.Evidence
+	// Sender is the node that has sent the last part. It is the zero value for an entry node.
+	Sender wire.Contact
 
 	// startTime is that of the search.
 	startTime time.Time

@@ -100,6 +100,7 @@ func (n *node) buildParts() {
 	backend := gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n}
 	n.gateway = gateway.New(gateway.Config{
 		Backend:    backend,
+		StoredRuns: newGatewayRuns(backend),
 		Signers:    n.archive.Keeper.Signers,
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,

@@ -10,10 +10,10 @@ import (
 
 	"github.com/ethereum/go-ethereum/common"
 
-	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/lab/history"
 	"github.com/nuvola-mesh/nuvola/internal/lab/recovery"
 	"github.com/nuvola-mesh/nuvola/internal/lab/replay"
@@ -26,19 +26,14 @@ import (
 const (
 	// watcherCount wallets of each kind follow the head.
 	watcherCount = 4
-	// indexQueryCount new wallets make each kind of query.
-	indexQueryCount = 20
 	// blocksPerDay is that of Ethereum.
 	blocksPerDay = 7200
 	// A watcher's bytes count from its second block of each slot on, when it knows the slots' nodes.
 	watcherWarmUpBlockCount = wire.SlotCount
 )
 
-// indexedAddresses are selected from the first blocks.
-type indexedAddresses struct {
-	// payee has a transaction in about every second block, and idle in none.
-	payee, idle common.Address
-}
+// idleAddress has no transaction.
+var idleAddress = common.Address{1}
 
 var indexScenario = Scenario{
 	Name:    "index",
@@ -48,26 +43,31 @@ var indexScenario = Scenario{
 		o.Link = netsim.Field
 		o.NodeCount = 128 // With fewer, the outage would end the slots.
 		o.Source.HasTransfers = true
-		o.Source.BlockCount = 64
+		// The last day then has two runs of 4,096 blocks and eight of 256, as on average. Their blocks are small, which
+		// shortens a proof by 8 hashes.
+		o.Source.BlockCount = 2<<12 + 8<<8
+		o.Source.BlockSize = 4000
+		o.Source.RecentCount = 8
 		o.Source.LiveBlockSize = recovery.LargeBlockSize
 		o.Duration = 10 * time.Minute
 	},
 	Script: func(h *Harness) {
 		h.WaitUntilPublished()
+		h.waitUntilIndexed()
 		first := h.ReadBridgeStatus().CommittedCount
-		addresses := h.selectAddresses()
+		payee := h.selectPayee()
 		h.StartLoad(WithReplayArguments("--client-type=" + history.TypeNative))
 		h.PauseProcesses(h.PickNodes(outageFraction))
 		h.MarkFault()
 		start := h.ReadCounters()
-		h.measureWatchers(addresses)
+		h.measureWatchers(payee)
 		increase := h.ReadCounters().Subtract(start)
 		runSeconds := increase.ComputeSum("nuvola_index_run_nanoseconds_total") / float64(time.Second)
 		h.Report("ms per computed run", 1000*runSeconds/increase.ComputeSum("nuvola_index_runs_total"))
 		h.Report("% of a core per live node for runs",
 			100*runSeconds/h.Options.Duration.Seconds()/((1-outageFraction)*float64(h.Options.NodeCount)))
 		h.WaitForLoad()
-		h.measureIndexQueries(addresses.payee, first)
+		h.measureIndexQueries(first)
 	},
 }
 
@@ -92,9 +92,23 @@ func (h *Harness) scanBlock(
 	return hashes, addresses, nil
 }
 
-func (h *Harness) selectAddresses() (selected indexedAddresses) {
+// waitUntilIndexed waits until every initial block is in a signed run, and all stored runs are saved.
+func (h *Harness) waitUntilIndexed() {
+	h.RunStep("index the initial blocks", func(ctx context.Context) error {
+		for {
+			if status := h.ReadBridgeStatus(); status.UnstoredCount == 0 && status.UnindexedCount <= 1 {
+				return nil // The newest block is often still being signed.
+			}
+			if !timing.Sleep(ctx, time.Second) {
+				return ctx.Err()
+			}
+		}
+	})
+}
+
+// selectPayee returns an address that has a transaction in about every second large block.
+func (h *Harness) selectPayee() (selected common.Address) {
 	const sampleBlockCount = 8
-	selected.idle = common.Address{1}
 	h.RunStep("select an address", func(ctx context.Context) error {
 		counts := map[common.Address]int{}
 		for number := h.BlockCount - sampleBlockCount; number < h.BlockCount; number++ {
@@ -107,8 +121,8 @@ func (h *Harness) selectAddresses() (selected indexedAddresses) {
 			}
 		}
 		for address, count := range counts {
-			if count == sampleBlockCount/2 && address.Cmp(selected.payee) > 0 {
-				selected.payee = address
+			if count == sampleBlockCount/2 && address.Cmp(selected) > 0 {
+				selected = address
 			}
 		}
 		return nil
@@ -210,7 +224,7 @@ func (s *watchSamples) followAddress(ctx context.Context, wallet *replay.Wallet,
 }
 
 // measureWatchers runs wallets with 0 and with the default confirmations until the load ends.
-func (h *Harness) measureWatchers(addresses indexedAddresses) {
+func (h *Harness) measureWatchers(payee common.Address) {
 	confirmationCounts := []uint64{commitment.PendingConfirmations, 0}
 	samples := make([]watchSamples, len(confirmationCounts))
 	h.RunStep("watch addresses", func(ctx context.Context) error {
@@ -223,8 +237,8 @@ func (h *Harness) measureWatchers(addresses indexedAddresses) {
 			s.headTimes = map[ledger.Hash]time.Time{}
 			for _, follow := range slices.Repeat([]func(*replay.Wallet){
 				func(wallet *replay.Wallet) { s.followHeads(ctx, wallet) },
-				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, addresses.payee, false) },
-				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, addresses.idle, true) },
+				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, payee, false) },
+				func(wallet *replay.Wallet) { s.followAddress(ctx, wallet, idleAddress, true) },
 			}, watcherCount) {
 				wallet, err := h.newCellularWallet(&confirmationCounts[group])
 				if err != nil {
@@ -256,94 +270,4 @@ func (h *Harness) reportWatchers(name string, s *watchSamples) {
 	h.requireSamples("ms from the head to its payment, "+name, delays, 3000)
 	h.requireSamples("MB a day to watch an address, "+name, s.megabytesPerDay, 40)
 	h.Report("p50 MB a day for the heads alone, "+name, float64(history.ComputeQuantiles(s.headMegabytesPerDay).P50))
-}
-
-// measureIndexQueries compares the queries of new wallets with a scan of the slots' blocks from first on.
-func (h *Harness) measureIndexQueries(address common.Address, first uint64) {
-	// The bridge counts the unconfirmed blocks too.
-	committedCount := h.ReadBridgeStatus().CommittedCount - commitment.PendingConfirmations
-	first = max(first, committedCount-min(committedCount, wire.SlotDepth/2))
-	var hashes, expected []ledger.Hash
-	h.RunStep("scan the new blocks", func(ctx context.Context) error {
-		for number := first; number < committedCount; number++ {
-			blockHashes, addresses, err := h.scanBlock(ctx, number)
-			if err != nil {
-				return err
-			}
-			hashes = append(hashes, blockHashes...)
-			for offset, touched := range addresses {
-				if slices.Contains(touched, address) {
-					expected = append(expected, blockHashes[offset])
-				}
-			}
-		}
-		return nil
-	})
-	h.measureQuery("a transaction by hash", func(ctx context.Context, wallet *client.Client) error {
-		_, err := wallet.FindTransaction(ctx, hashes[h.random.IntN(len(hashes))])
-		return err
-	})
-	for name, queried := range map[string]common.Address{"an idle address": {1}, "the payee": address} {
-		name = fmt.Sprintf("the history of %s in %d blocks", name, committedCount-first)
-		h.measureQuery(name, func(ctx context.Context, wallet *client.Client) error {
-			listed, err := listHistory(ctx, wallet, queried, first, committedCount-1)
-			if err == nil &&
-				(queried == address && !slices.Equal(listed, expected) || queried != address && len(listed) > 0) {
-				h.RunStep(
-					"compare a history",
-					func(context.Context) error { return errors.New("it differs from the scan") },
-				)
-			}
-			return err
-		})
-	}
-	h.Report("transactions of the payee", float64(len(expected)))
-}
-
-func listHistory(
-	ctx context.Context,
-	wallet *client.Client,
-	address common.Address,
-	first, last uint64,
-) ([]ledger.Hash, error) {
-	fetched, err := wallet.FetchHistory(ctx, address, first, content.ByNumber(last))
-	if err != nil {
-		return nil, err
-	}
-	var hashes []ledger.Hash
-	for _, block := range fetched.Blocks {
-		for _, listed := range block.Transactions {
-			hashes = append(hashes, listed.Transaction.Hash())
-		}
-	}
-	return hashes, nil
-}
-
-// measureQuery runs query in one new wallet after another.
-func (h *Harness) measureQuery(name string, query func(context.Context, *client.Client) error) {
-	var latencies, kilobytes []float64
-	h.RunStep("query "+name, func(ctx context.Context) error {
-		for range indexQueryCount {
-			wallet, err := h.newCellularWallet(nil)
-			if err != nil {
-				return err
-			}
-			startTime := time.Now()
-			if err := query(ctx, wallet.Client); err != nil {
-				h.Logf("%s: %v", name, err)
-			} else {
-				stats := wallet.GetStats()
-				latencies = append(latencies, float64(time.Since(startTime).Milliseconds()))
-				kilobytes = append(kilobytes, float64(stats.SentBytes+stats.ReceivedBytes)/1000)
-			}
-			_ = wallet.Close() // It has no file to write.
-		}
-		return nil
-	})
-	h.Require("failed queries for "+name, float64(indexQueryCount-len(latencies)), AtMost(0))
-	if len(latencies) > 0 {
-		h.Report("p50 ms for "+name, float64(history.ComputeQuantiles(latencies).P50))
-		h.Report("maximum ms for "+name, slices.Max(latencies))
-		h.Report("p50 kB for "+name, float64(history.ComputeQuantiles(kilobytes).P50))
-	}
 }

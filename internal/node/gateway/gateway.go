@@ -11,6 +11,8 @@
 //	/v1/stripe/KIND/BLOCK/FIRST/STEP   the chunks FIRST, FIRST+STEP and so on of a payload that the node holds
 //	/v1/item/BLOCK/INDEX               a content.Reply with one transaction and its receipt
 //	/v1/bucket/BLOCK/QUERY             a content.Reply with buckets of the transaction index
+//	/v1/runs/FIRST/END/MAX_LEVEL       a content.Reply with the RLP list of the roots that answer a wire.ListRuns
+//	/v1/page/RUN/PAGE/PREFIX           a content.Reply with the proof of a bucket of a stored run
 //	/v1/checkpoint                     a content.Reply with only the checkpoint
 //	/v1/head/TIME                      a content.Reply with the last committed header
 //	/v1/lease/KNOWN_VERSION            the same as /v1/checkpoint, with the lease as payload if it is higher
@@ -25,6 +27,9 @@
 // of a fork that the node does not know, the body of status 504 also has the proven
 // header. The statuses 400 and 429 have a text body. Segments are sent as the node
 // verifies them, so a fetch that fails midway leaves the body shorter than its length.
+//
+// RUN is LEVEL/FIRST/TRIE_ROOT, and that root and the two encoded prefixes are hexadecimal without 0x. The envelopes
+// of /v1/runs and /v1/page have no checkpoint. Status 404 means that the nodes next to the page lack it.
 //
 // The envelope of every content.Reply has the version of the node's lease.
 //
@@ -108,6 +113,8 @@ type Config struct {
 	BuildLocalReply func(content.Key) *content.Reply
 	// FindHolders is Survey.FindHolders with the node's own seeds. It may be nil, and requires BuildLocalReply.
 	FindHolders func(context.Context, content.Key) (holders []Holder, payloadSize int)
+	// StoredRuns may be nil.
+	StoredRuns StoredRuns
 	// PrivateKey is the node key, from which the certificates are derived.
 	PrivateKey ed25519.PrivateKey
 	// Signers has the lease and the rotations to serve. It may be nil.
@@ -225,6 +232,10 @@ func (g *Gateway) findResource(ctx context.Context, client netip.Addr, path, non
 		return g.listRotations(argument, strings.HasPrefix(nonce, "checkpoint"))
 	case name == "stripe":
 		return g.serveStripe(client, argument)
+	case name == "runs" && g.config.StoredRuns != nil:
+		return g.listRuns(argument)
+	case name == "page" && g.config.StoredRuns != nil:
+		return g.servePage(ctx, client, argument)
 	case name == "copies":
 		return g.listCopies(ctx, argument)
 	}

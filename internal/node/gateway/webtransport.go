@@ -24,8 +24,8 @@ const SessionPath = "/v1/session"
 const SessionRequestKey = "request"
 
 const (
-	// maxPathSize holds the longest kind, a hash, a segment index and a nonce.
-	maxPathSize = 128
+	// maxPathSize holds the longest path of a page, and a nonce.
+	maxPathSize = 256
 	// maxHeaderSize holds a browser's CONNECT request.
 	maxHeaderSize = 8 << 10
 	// sessionIdleTimeout frees the connection of a page that has stopped fetching.

@@ -29,13 +29,19 @@ const (
 
 // ServeListRuns answers message, which is that of request. A node that may lack recent roots answers "busy".
 func (k *Keeper) ServeListRuns(request *transport.Request, message *wire.ListRuns) {
-	if !k.isSynchronized.Load() {
+	if reply := k.AnswerListRuns(message); reply != nil {
+		request.Reply(reply)
+	} else {
 		request.ReplyBusy()
-		return
 	}
-	var reply *wire.Runs
-	k.accessCatalog(func(runs *catalog) { reply = runs.answerListRuns(message) })
-	request.Reply(reply)
+}
+
+// AnswerListRuns returns nil while the node may lack recent roots.
+func (k *Keeper) AnswerListRuns(message *wire.ListRuns) (reply *wire.Runs) {
+	if k.isSynchronized.Load() {
+		k.accessCatalog(func(runs *catalog) { reply = runs.answerListRuns(message) })
+	}
+	return reply
 }
 
 // ServeOfferRun answers message, which is that of request, and then passes a new root on.

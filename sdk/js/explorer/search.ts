@@ -1,10 +1,14 @@
-import { type FetchOptions, NotFoundError, type NuvolaClient, type Piece, RECENT_BLOCK_COUNT } from '../src/index.js';
+import {
+  type FetchOptions, NotFoundError, type NuvolaClient, OutsideIndexError, type Piece, TooManyTransactionsError,
+} from '../src/index.js';
 import { createElement, findElement, formatCount } from './dom.js';
 import { formatRoute } from './route.js';
 import { createRow } from './transactions.js';
 
-/** The explorer lists an address's transactions in this many newest blocks, which one request to each slot covers. */
-const HISTORY_BLOCK_COUNT = RECENT_BLOCK_COUNT / 2;
+/** The explorer searches this many newest blocks for an address, one range after another, until it has enough. */
+const HISTORY_BLOCK_COUNTS = [256, 8192, 262_144, Infinity];
+/** Enough blocks with a transaction for one page. */
+const MAX_LISTED_BLOCK_COUNT = 100;
 /** Bounds the rows that the browser lays out for a busy address. */
 const MAX_ROW_COUNT = 500;
 
@@ -22,10 +26,29 @@ export async function searchReference(mesh: NuvolaClient, reference: string, opt
   }
 }
 
+/** Returns the first block of the newest `MAX_LISTED_BLOCK_COUNT` that touch `address`, or that of the index. */
+async function findFirstBlock(mesh: NuvolaClient, address: string, last: number, signal: AbortSignal): Promise<number> {
+  let searchedFirst: number | undefined;
+  for (const blockCount of HISTORY_BLOCK_COUNTS) {
+    const first = Math.max(last + 1 - blockCount, mesh.network.indexFromBlock ?? 0);
+    if (first === searchedFirst) break;
+    try {
+      const oldest = (await mesh.listCandidateBlocks([address], first, last, { signal })).at(-MAX_LISTED_BLOCK_COUNT);
+      if (oldest) return oldest.number;
+    } catch (error) {
+      const isLasting = error instanceof OutsideIndexError || error instanceof TooManyTransactionsError;
+      if (!isLasting || searchedFirst === undefined) throw error;
+      break;
+    }
+    searchedFirst = first;
+  }
+  return searchedFirst ?? last;
+}
+
 /** Shows the transactions of `address` in the newest blocks, newest first, and returns what has been verified. */
 export async function renderHistory(mesh: NuvolaClient, address: string, signal: AbortSignal): Promise<string> {
   const { number } = await mesh.fetchPiece('header', 'latest', { signal });
-  const first = Math.max(number + 1 - HISTORY_BLOCK_COUNT, mesh.network.indexFromBlock ?? 0);
+  const first = await findFirstBlock(mesh, address, number, signal);
   const { blocks } = await mesh.fetchHistory(address, first, number, { signal });
   signal.throwIfAborted();
   const listed = blocks.flatMap((block) => block.transactions.map((found) => ({ block, ...found }))).reverse();

@@ -26,9 +26,8 @@ import { SavedState, type StateStorage } from './storage.js';
 import { BucketReader } from './transactions/buckets.js';
 import { type CandidateBlock, listCandidateBlocks } from './transactions/candidates.js';
 import { findTransaction, waitForTransaction, type WaitOptions } from './transactions/find.js';
-import {
-  type AddressSubscriptionOptions, fetchHistory, followAddress, type History, type WatchedBlock,
-} from './transactions/history.js';
+import { fetchHistory, type History } from './transactions/history.js';
+import { type AddressSubscriptionOptions, followAddress, type WatchedBlock } from './transactions/subscription.js';
 import { type Anchor, type PinnedRoot, trustHash, trustLeasedSigners, trustRoot } from './verify/anchor.js';
 import { type Checkpoint, countEligibleBlocks, MAX_UNCONFIRMED_COUNT } from './verify/checkpoint.js';
 import { loadDecoder } from './verify/decoder.js';
@@ -106,6 +105,10 @@ export class NuvolaClient {
     client: this,
     getView: () => this.#checkpoints.getView(),
     fetchKey: (key, options) => this.#fetchKey(this.#anchor, { ...key, anchor: this.#anchor }, options),
+    runQuery: (buildQuery, { signal, onTrace }) => this.#runQuery(buildQuery({
+      anchor: this.#anchor, leases: this.#leases, timeoutMs: this.#timeoutMs, onTrace,
+      entryCount: this.network.entryUrls.length,
+    }), signal),
   });
   /** Aborts when the client is closed. */
   readonly #lifetime = new AbortController();
@@ -216,14 +219,14 @@ export class NuvolaClient {
 
   /**
    * Like `findTransaction`, but waits for the transaction, and outlasts failures of the mesh, until `signal` aborts.
-   * The error is `OutsideIndexError` if a block has left the index unsearched.
+   * The error is `OutsideIndexError` if no run covers a block that the wait has to search.
    */
   async waitForTransaction(hash: string, { firstBlock = 0, signal, onTrace }: WaitOptions = {}): Promise<ItemPiece> {
     const options = { signal: AbortSignal.any([this.#lifetime.signal, ...(signal ? [signal] : [])]), onTrace };
     return waitForTransaction(this.#buckets, encodeHex(parseHash('hash', hash)), parseInteger('firstBlock', firstBlock, 0), options);
   }
 
-  /** Returns all transactions that touch `address` from block `first` up to `last`, or rejects. A range that starts before the index gives `OutsideIndexError`. */
+  /** Returns all transactions that touch `address` from block `first` up to `last`, or rejects. A range that the index does not cover gives `OutsideIndexError`. */
   async fetchHistory(address: string, first: number, last: BlockReference = 'latest', options: FetchOptions = {}): Promise<History> {
     return fetchHistory(this.#buckets, parseAddress(address), ...parseRange(first, last), options);
   }
@@ -241,7 +244,8 @@ export class NuvolaClient {
   /**
    * Calls `onBlock` for every block, in order, with those of its transactions that touch `address`. A block whose number does
    * not exceed an earlier one's replaces that block and all after it. After an error it tries the same block again with the
-   * next head, except after `OutsideIndexError`. Returns the function that ends the subscription.
+   * next head, except after `OutsideIndexError` or `TooManyTransactionsError`. Over 512 blocks behind, it
+   * reports of the final ones only the first, the last and those with a transaction. Returns the function that ends the subscription.
    */
   subscribeAddress(address: string, onBlock: (block: WatchedBlock) => void, options: AddressSubscriptionOptions = {}): () => void {
     this.#buckets.requireIndex();

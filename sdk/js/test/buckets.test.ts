@@ -13,7 +13,8 @@ import type { View } from '../src/mesh/view.js';
 import { parseAddress } from '../src/network.js';
 import { BucketReader } from '../src/transactions/buckets.js';
 import { waitForTransaction } from '../src/transactions/find.js';
-import { fetchHistory, followAddress } from '../src/transactions/history.js';
+import { fetchHistory } from '../src/transactions/history.js';
+import { followAddress } from '../src/transactions/subscription.js';
 import { type Bucket, RUN_STRIDE, verifyBucketSegment } from '../src/verify/bucket.js';
 import { loadDecoder } from '../src/verify/decoder.js';
 import { verifyWholeManifest } from '../src/verify/manifest.js';
@@ -75,7 +76,8 @@ class FakeChain {
         return () => undefined;
       },
     } as unknown as NuvolaClient,
-    getView: () => ({ checkpoint: { signerGeneration: 1, committedCount: this.hashes.length, unconfirmed: [] } }) as unknown as View,
+    getView: () => ({ checkpoint: { signerGeneration: 1, size: this.finalCount, committedCount: this.hashes.length, unconfirmed: [] } }) as unknown as View,
+    runQuery: () => assert.fail('the chain has no stored run'),
     fetchKey: (key) => Promise.resolve().then(() => this.#answerRequest(key)),
   });
 

@@ -5,13 +5,16 @@ import type { Hex } from '../bytes.js';
 import type { FetchOptions, NuvolaClient } from '../client.js';
 import { NotFoundError, NotYetAvailableError, OutsideIndexError, UnavailableError } from '../errors.js';
 import type { Key, PieceType } from '../key.js';
+import type { Query } from '../mesh/operation.js';
 import { waitForDelay } from '../mesh/timeout.js';
 import type { View } from '../mesh/view.js';
-import { type Bucket, encodeBucketQuery, RUN_STRIDE } from '../verify/bucket.js';
+import { type Bucket, encodeBucketQuery, RUN_STRIDE, type RunRoot } from '../verify/bucket.js';
 import { type Checkpoint, countBlocks } from '../verify/checkpoint.js';
 import type { Piece } from '../verify/reply.js';
+import type { StoredBucket } from '../verify/stored-bucket.js';
+import type { QueryContext } from './stored-queries.js';
 
-/** The number of newest blocks that the index covers. */
+/** The number of newest blocks that have a run of their own. */
 export const RECENT_BLOCK_COUNT = 512;
 /** The number of newest committed blocks that the slots keep. */
 const SLOT_DEPTH = 256;
@@ -28,6 +31,7 @@ export interface IndexSource {
   client: NuvolaClient;
   getView: () => View | undefined;
   fetchKey: (key: Key, options: FetchOptions) => Promise<Piece>;
+  runQuery: <T>(buildQuery: (context: QueryContext) => Query<T>, options: FetchOptions) => Promise<T>;
 }
 
 export type ScopedOptions = FetchOptions & { signal: AbortSignal };
@@ -71,9 +75,23 @@ export async function runScoped<T>(options: FetchOptions, task: (options: Scoped
   }
 }
 
+/** Keeps the `MAX_CACHED_COUNT` values that were set last. */
+class BucketCache<Value> extends Map<string, Value> {
+  override set(key: string, value: Value): this {
+    this.delete(key);
+    const [oldestKey = ''] = this.keys();
+    if (this.size >= MAX_CACHED_COUNT) this.delete(oldestKey);
+    return super.set(key, value);
+  }
+}
+
 export class BucketReader {
+  /** The largest stored runs that the signers of one generation have signed. */
+  roots = { signerGeneration: 0, list: [] as RunRoot[] };
+  /** The first bucket that each query has read of a stored run, by its path. */
+  readonly pageCache = new BucketCache<StoredBucket>();
   /** By signer generation, prefix and number. Some may be of replaced blocks. */
-  readonly #cache = new Map<string, Bucket>();
+  readonly #cache = new BucketCache<Bucket>();
 
   constructor(readonly source: IndexSource) {}
 
@@ -91,8 +109,8 @@ export class BucketReader {
     return checkpoint;
   }
 
-  /** Returns the oldest block that the index covers under the newest known checkpoint. */
-  getStart(): number {
+  /** Returns the oldest block that has a run of its own under the newest known checkpoint. */
+  getRecentStart(): number {
     return Math.max(this.requireIndex(), countBlocks(this.getCheckpoint()) - RECENT_BLOCK_COUNT);
   }
 
@@ -127,7 +145,7 @@ export class BucketReader {
         const { buckets: received = [] } = await this.fetchOfBlock(type, block, options);
         for (const bucket of received) {
           buckets[bucket.number - first] = bucket;
-          this.#cacheBucket(getCacheKey(bucket.number), bucket);
+          this.#cache.set(getCacheKey(bucket.number), bucket);
         }
         const oldest = received.at(-1);
         const restCount = count - received.length;
@@ -172,12 +190,5 @@ export class BucketReader {
       if (!isComplete || this.getCheckpoint().signerGeneration !== signerGeneration) throw new ReplacedError();
       return buckets;
     });
-  }
-
-  #cacheBucket(key: string, bucket: Bucket): void {
-    this.#cache.delete(key);
-    this.#cache.set(key, bucket);
-    const [oldestKey = ''] = this.#cache.keys();
-    if (this.#cache.size > MAX_CACHED_COUNT) this.#cache.delete(oldestKey);
   }
 }

@@ -5,9 +5,12 @@ import { decodeHex, type Hex } from '../bytes.js';
 import type { FetchOptions } from '../client.js';
 import { NotYetAvailableError, OutsideIndexError } from '../errors.js';
 import type { BlockReference } from '../key.js';
-import { type Bucket, computeFingerprint, listCandidates } from '../verify/bucket.js';
+import { type Bucket, computeFingerprint, listCandidates, type Position, type RunRoot } from '../verify/bucket.js';
 import type { Piece } from '../verify/reply.js';
-import { type BucketReader, repeatAfterReorganization, runScoped } from './buckets.js';
+import { type BucketReader, repeatAfterReorganization, ReplacedError, runScoped } from './buckets.js';
+import { checkHistoryLength, PositionReader } from './positions.js';
+import { isEmpty } from './read-plan.js';
+import { IndexView, throwIfGaps } from './stored-runs.js';
 
 /** Two queries use all of a client's concurrent fetches. */
 const MAX_CONCURRENT_ADDRESS_COUNT = 2;
@@ -38,8 +41,6 @@ export function queryRange<T>(
 export function readAddressBuckets(
   reader: BucketReader, address: Hex, first: number, last: Piece, options: FetchOptions,
 ): Promise<Bucket[]> {
-  const start = reader.getStart();
-  if (first < start) throw new OutsideIndexError(`the range starts at block ${first}, and the index at block ${start}`);
   const fingerprint = computeFingerprint(decodeHex(address));
   return reader.readBuckets({ fingerprint, first, last: last.number, lastHash: last.hash }, options);
 }
@@ -52,12 +53,47 @@ export function convertBuckets(buckets: Bucket[], address: Hex): Candidate[] {
   ));
 }
 
+/** Groups positions in final blocks. */
+function groupPositions(positions: Position[]): Candidate[] {
+  const candidates: Candidate[] = [];
+  for (const { number, index } of positions.sort((a, b) => a.number - b.number || a.index - b.index)) {
+    const previous = candidates.at(-1);
+    if (previous?.number === number) previous.indexes.push(index);
+    else candidates.push({ number, reference: number, indexes: [index] });
+  }
+  return candidates;
+}
+
+/** Reports whether `last`, which ends `buckets`, is of the chain of `runs`. Another chain has been replaced. */
+function descendsFromRuns(last: Piece, buckets: Bucket[], runs: RunRoot[]): boolean {
+  const newest = runs.at(-1);
+  return !newest || last.finalized || [last.hash, buckets[0]?.parentHash].includes(newest.hash);
+}
+
 /** Returns the candidates of `address` from block `first` up to `last`, in order. */
-export async function readCandidates(
-  reader: BucketReader, address: Hex, first: number, last: Piece, options: FetchOptions,
+export function readCandidates(
+  reader: BucketReader, address: Hex, first: number, last: Piece, callerOptions: FetchOptions,
 ): Promise<Candidate[]> {
-  const buckets = await readAddressBuckets(reader, address, first, last, options);
-  return convertBuckets(buckets, address).filter(({ indexes }) => indexes.length > 0);
+  const start = reader.requireIndex();
+  if (first < start) throw new OutsideIndexError(`the range starts at block ${first}, and the index at block ${start}`);
+  const view = new IndexView(reader);
+  return runScoped(callerOptions, async (options) => {
+    const blocks = { first, end: last.number + 1 };
+    const plan = await view.planReads(blocks, options);
+    if (plan.listError) throw plan.listError;
+    throwIfGaps(plan.gaps);
+    const lists: Position[][] = [];
+    const stored = new PositionReader(view, computeFingerprint(decodeHex(address)), options, (list) => lists.push(list));
+    const [buckets] = await Promise.all([
+      isEmpty(plan.blocks) ? [] : readAddressBuckets(reader, address, plan.blocks.first, last, options),
+      stored.readRuns(plan.runs, blocks),
+    ]);
+    view.checkSigners();
+    if (!descendsFromRuns(last, buckets, plan.runs)) throw new ReplacedError();
+    const candidates = [...groupPositions(lists.flat()), ...convertBuckets(buckets, address)];
+    checkHistoryLength(candidates.reduce((sum, { indexes }) => sum + indexes.length, 0));
+    return candidates.filter(({ indexes }) => indexes.length > 0);
+  });
 }
 
 export async function listCandidateBlocks(

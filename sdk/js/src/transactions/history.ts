@@ -7,15 +7,12 @@ import { formatItems } from '../decode/block.js';
 import { formatItem } from '../decode/item.js';
 import type { Receipt } from '../decode/receipt.js';
 import type { Transaction } from '../decode/transaction.js';
-import { OutsideIndexError, UnavailableError } from '../errors.js';
-import type { SubscriptionOptions } from '../heads.js';
+import { UnavailableError } from '../errors.js';
 import type { BlockReference } from '../key.js';
-import type { Bucket } from '../verify/bucket.js';
 import type { Piece } from '../verify/reply.js';
 import { mapTasks, runInSlices } from '../verify/task.js';
-import { type BucketReader, RECENT_BLOCK_COUNT, ReplacedError, runScoped, type ScopedOptions } from './buckets.js';
-import { type Candidate, convertBuckets, queryRange, readAddressBuckets, readCandidates } from './candidates.js';
-import { followHeads } from './follow.js';
+import { type BucketReader, runScoped, type ScopedOptions } from './buckets.js';
+import { type Candidate, queryRange, readCandidates } from './candidates.js';
 
 /** Keeps the client's concurrent fetches busy while blocks are decoded, and bounds the whole blocks in memory. */
 const MAX_CONCURRENT_BLOCK_COUNT = 32;
@@ -35,24 +32,12 @@ export interface AddressBlock {
   transactions: AddressTransaction[];
 }
 
-/** A block of a subscription. */
-export interface WatchedBlock extends AddressBlock {
-  /** The `firstBlock` of a later subscription: the oldest block that a reorganization can still replace, or the next. */
-  resumeNumber: number;
-}
-
 /** The complete list of an address's transactions in a range of blocks. */
 export interface History {
   /** The header of the range's last block, from which the others descend. */
   last: Piece;
   /** In order. Each has a transaction. */
   blocks: AddressBlock[];
-}
-
-/** Configures the subscription to an address. */
-export interface AddressSubscriptionOptions extends SubscriptionOptions {
-  /** The first block to report. The default is the latest. */
-  firstBlock?: number;
 }
 
 function touchesAddress({ from, to, contractAddress, logs }: Receipt, address: Hex): boolean {
@@ -83,7 +68,7 @@ async function readAddressBlock(
   return { number, hash, transactions: items.filter(({ receipt }) => touchesAddress(receipt, address)) };
 }
 
-function readAddressBlocks(
+export function readAddressBlocks(
   reader: BucketReader, address: Hex, candidates: Candidate[], callerOptions: FetchOptions,
 ): Promise<AddressBlock[]> {
   return runScoped(callerOptions, (options) => pLimit(MAX_CONCURRENT_BLOCK_COUNT)
@@ -98,39 +83,4 @@ export function fetchHistory(
     const blocks = await readAddressBlocks(reader, address, candidates, options);
     return { last, blocks: blocks.filter(({ transactions }) => transactions.length > 0) };
   });
-}
-
-/** Calls `onBlock` until `signal` aborts, or the next block is outside the index. */
-export async function followAddress(
-  reader: BucketReader, address: Hex, onBlock: (block: WatchedBlock) => void,
-  { firstBlock, onError }: AddressSubscriptionOptions, signal: AbortSignal,
-): Promise<void> {
-  /** The newest of the blocks that were reported. */
-  const hashes = new Map<number, Hex>();
-  let next = firstBlock;
-  for await (const head of followHeads(reader.source.client, signal, onError)) {
-    firstBlock ??= head.number;
-    next ??= head.number;
-    if (head.number < firstBlock || hashes.get(head.number) === head.hash) continue;
-    try {
-      let buckets: Bucket[];
-      let first = Math.min(next, head.number) + 1;
-      // Each pass adds one ancestor, and finds the other buckets in the cache.
-      do buckets = await readAddressBuckets(reader, address, --first, head, { signal });
-      while (first > firstBlock && buckets[0]?.parentHash !== hashes.get(first - 1));
-      for (const block of await readAddressBlocks(reader, address, convertBuckets(buckets, address), { signal })) {
-        for (const number of hashes.keys()) {
-          if (number > block.number || number + RECENT_BLOCK_COUNT < block.number) hashes.delete(number);
-        }
-        hashes.set(block.number, block.hash);
-        next = block.number + 1;
-        const resumeNumber = Math.max(firstBlock, Math.min(next, head.checkpoint?.size ?? 0));
-        // An exception of the subscriber is reported like that of an event listener.
-        queueMicrotask(() => signal.aborted || onBlock({ ...block, resumeNumber }));
-      }
-    } catch (error) {
-      if (!signal.aborted && !(error instanceof ReplacedError)) queueMicrotask(() => onError?.(error));
-      if (error instanceof OutsideIndexError) return;
-    }
-  }
 }

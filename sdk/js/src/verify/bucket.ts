@@ -14,9 +14,9 @@ import type { Task } from './task.js';
 
 const FORMAT_VERSION = 1;
 const SIGNATURE_DOMAIN = 'nuvola run root\n';
-const FINGERPRINT_SIZE = 6;
-const ENTRY_SIZE = 14;
-const TRANSACTION_INDEX_SIZE = 3;
+export const FINGERPRINT_SIZE = 6;
+export const ENTRY_SIZE = 14;
+export const TRANSACTION_INDEX_SIZE = 3;
 const PREFIX_LENGTH = 8;
 const MAX_LEAF_LENGTH = 16;
 const LEAF_DOMAIN = 3;
@@ -25,11 +25,18 @@ const MAX_BUCKET_COUNT = 32;
 /** The distance between the blocks of one reply. */
 export const RUN_STRIDE = 16;
 
-/** The signers' commitment to the index of one block. It does not show that the block is canonical. */
+/** The signers' commitment to the index of `2 ** level` blocks. It does not show that a single block is canonical. */
 export interface RunRoot extends Signed, Record<'parentHash' | 'hash' | 'strideHash', Hex> {
+  level: number;
+  /** That of the first block, whereas `hash` is that of the last. */
   number: number;
   trieRoot: Uint8Array;
+  /** Determines the pages of a stored run. It is 0 for a single block. */
+  entryCount: number;
 }
+
+/** Locates a transaction by the number of its block and its index. */
+export type Position = Record<'number' | 'index', number>;
 
 /** All entries of a block that start with one byte, in order. */
 export interface Bucket extends RunRoot {
@@ -46,32 +53,40 @@ export function encodeBucketQuery([prefix = 0]: Uint8Array, count: number): numb
   return ((Math.min(count, MAX_BUCKET_COUNT) - 1) << PREFIX_LENGTH) | prefix;
 }
 
+/** Returns the positions of those `entries` that have `fingerprint`. */
+export function selectPositions(entries: Uint8Array[], fingerprint: Uint8Array): Position[] {
+  return entries.filter((entry) => equalBytes(entry.subarray(0, FINGERPRINT_SIZE), fingerprint)).map((entry) => ({
+    number: Number(decodeInteger(entry.subarray(FINGERPRINT_SIZE, -TRANSACTION_INDEX_SIZE))),
+    index: Number(decodeInteger(entry.subarray(-TRANSACTION_INDEX_SIZE))),
+  }));
+}
+
 /** Returns the indexes of the block's transactions that have `fingerprint`. */
 export function listCandidates({ entries }: Bucket, fingerprint: Uint8Array): number[] {
-  return entries
-    .filter((entry) => equalBytes(entry.subarray(0, FINGERPRINT_SIZE), fingerprint))
-    .map((entry) => Number(decodeInteger(entry.subarray(-TRANSACTION_INDEX_SIZE))));
+  return selectPositions(entries, fingerprint).map(({ index }) => index);
 }
 
 /** Invalid signatures prove no forgery: while the signers change, an honest node can send a root of the other set. */
 export function checkRunRoot({ id, signerSets }: SigningPolicy, root: RunRoot): void {
   convertFailure(() => {
-    const set = signerSets.findLast(({ fromSize }) => fromSize <= root.number + 1);
+    const set = signerSets.findLast(({ fromSize }) => fromSize <= root.number + 2 ** root.level);
     assertValid(set !== undefined, `no signer set covers block ${root.number}`);
     verifyThreshold(set, concatBytes(utf8ToBytes(SIGNATURE_DOMAIN), id), root);
   }, ({ message }) => new InconclusiveError(`root of block ${root.number}: ${message}`));
 }
 
-function decodeRunRoot(encoded: Uint8Array): RunRoot {
+export function decodeRunRoot(encoded: Uint8Array, maxLevel: number): RunRoot {
   const reader = new FieldReader(encoded, FORMAT_VERSION);
-  reader.readNumber('level', 1, 0);
+  const level = reader.readNumber('level', 1, maxLevel);
   const readHash = (): Hex => encodeHex(reader.readBytes(HASH_SIZE));
   const root = {
+    level,
     number: reader.readNumber('first number', 8, MAX_TREE_SIZE),
     parentHash: readHash(),
     hash: readHash(),
     strideHash: readHash(),
     trieRoot: reader.readBytes(HASH_SIZE),
+    entryCount: level > 0 ? reader.readNumber('entry count', 8, Number.MAX_SAFE_INTEGER) : 0,
     ...reader.readSignatures(),
   };
   reader.requireEnd();
@@ -82,12 +97,12 @@ function getBit(bytes: Uint8Array, depth: number): number {
   return ((bytes[depth >> 3] ?? 0) >> (7 - (depth % 8))) & 1;
 }
 
-function hashInterior(children: Uint8Array[]): Uint8Array {
+export function hashInterior(children: Uint8Array[]): Uint8Array {
   return sha256(concatBytes(Uint8Array.of(INTERIOR_DOMAIN), ...children));
 }
 
 /** `entries` are sorted and distinct, and share `depth` bits. */
-function* hashSubtree(entries: Uint8Array[], depth: number): Task<Uint8Array> {
+export function* hashSubtree(entries: Uint8Array[], depth: number): Task<Uint8Array> {
   if (entries.length <= MAX_LEAF_LENGTH) return sha256(concatBytes(Uint8Array.of(LEAF_DOMAIN), ...entries));
   yield;
   const left = entries.filter((entry) => getBit(entry, depth) === 0);
@@ -124,7 +139,7 @@ export function* verifyBucketSegment(
   const buckets: Bucket[] = [];
   for (const element of readList(parseItem(data), ((query >> PREFIX_LENGTH) % MAX_BUCKET_COUNT) + 1)) {
     const [encodedRoot, proof] = iterateList(element);
-    const root = decodeRunRoot(readString(encodedRoot));
+    const root = decodeRunRoot(readString(encodedRoot), 0);
     const number = Number(header.number) - RUN_STRIDE * buckets.length;
     const hash = buckets.at(-1)?.strideHash ?? header.hash;
     assertValid(root.number === number && root.hash === hash, `the run is not that of block ${number}, ${hash}`);
