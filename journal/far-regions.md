@@ -39,6 +39,9 @@ The bold changes were kept. A node without a slot has a slow uplink, and its sta
 
 New wallets in a region without a seed are 1% of the fetches. They need the name server, a far seed and two near round trips: 360 ms before the transfer. If a far seed holds the block itself, they use it, and take 620 to 680 ms.
 
+**A large mesh adds a hop that this test lacks.** At 50,000 nodes a bucket has 4 peers, chosen without regard to round trips. With 30% down, a referrer then has a live near one in 73%, 54% and 13% of its buckets,
+in regions with 40%, 25% and 5% of the nodes, by calculation. Otherwise the hop to the key's neighborhood is far, once for the tile and once for the block. Buckets that keep 2 near peers would remove that, for more probes. They were not built.
+
 # A new wallet's first header
 
 Its p99 rose from 801-815 to 858-886 ms with [the state machine](fetch-state-machine.md). `TestLookupsOnFieldLinks`, cut down to 4,000 first headers on 80 nodes, shows that the slowest are on `weak` links and have lost a seed's reply.
