@@ -17,6 +17,7 @@
 // Beside the files of package chain, the data directory has one cursor for each
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
 // A Selection adds -ranges-DIGEST and -part-I-J-of-N to that name.
+// A shared range also has shared-FIRST-LAST.json: {"version": 1, "job": TEXT, "states": BASE64}, with one byte for each unit.
 // The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
 // Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
 // Each file also has "crc32", the checksum of its other fields as compact JSON with sorted keys.
@@ -29,6 +30,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net/http"
 	"os"
 	"sync/atomic"
 	"time"
@@ -39,6 +41,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/audit/crawl"
 	"github.com/nuvola-mesh/nuvola/internal/base/datadir"
 	"github.com/nuvola-mesh/nuvola/internal/base/httpio"
+	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
@@ -64,6 +67,9 @@ type Config struct {
 	// ExpectedNodeCount, unless it is 0, replaces the size of the mesh that the
 	// bridge and the nodes remember. It ends StateCutOff after a lasting loss.
 	ExpectedNodeCount int
+	// PeerURLs, unless it is empty, are the MetricsListen URLs of the bridges that share the range, and may include
+	// this one. Part is then only where the bridge starts, and it runs until the whole range is saved.
+	PeerURLs []string
 	// Forwards makes two owners of each backfill record pass it on to the others.
 	Forwards bool
 	// MetricsListen is the TCP address of /metrics and /status, or empty.
@@ -74,6 +80,9 @@ type Config struct {
 	Logger *slog.Logger
 	// WrapSocket, if set, wraps each UDP socket.
 	WrapSocket func(transport.Socket) transport.Socket
+
+	// fetchJSON reads from PeerURLs.
+	fetchJSON func(ctx context.Context, url string, value any) error
 }
 
 // errRangePublished stops the stages once a finite range is complete.
@@ -96,6 +105,10 @@ type bridge struct {
 	runPublisher *runPublisher
 	// prunedExtent is set once the follower has stopped, because the source lacks old blocks.
 	prunedExtent observable[chain.Extent]
+	// shared is nil without PeerURLs.
+	shared *sharedProgress
+	// hasRevokedClaims is set when claims were revoked without a change of the state.
+	hasRevokedClaims atomic.Bool
 	// isSuperseded is set when a node claims a newer state than the tracker's.
 	isSuperseded atomic.Bool
 	// isCutOff is true while the scheduler lacks a quorum.
@@ -119,6 +132,10 @@ func Run(ctx context.Context, config Config) error {
 	if config.First > config.Last {
 		return fmt.Errorf("first block %d is above last block %d", config.First, config.Last)
 	}
+	if err := config.checkPeers(); err != nil {
+		return err
+	}
+	config.fetchJSON = httpio.FetchJSON
 	remote, err := openRemoteMesh(config.Network, config.WrapSocket)
 	if err != nil {
 		return err
@@ -131,7 +148,13 @@ func Run(ctx context.Context, config Config) error {
 	defer b.closeFiles()
 	remote.setTileGetter(b.collector.GetFollowedTile)
 	if b.MetricsListen != "" {
-		server, err := httpio.StartServer(b.MetricsListen, httpio.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() }))
+		handler := httpio.NewStatusHandler(b.metrics.registry, func() any { return b.getStatus() })
+		if b.shared != nil {
+			handler.HandleFunc("GET "+sharedProgressPath, func(writer http.ResponseWriter, _ *http.Request) {
+				httpio.WriteJSON(writer, http.StatusOK, b.shared.getDocument())
+			})
+		}
+		server, err := httpio.StartServer(b.MetricsListen, handler)
 		if err != nil {
 			return err
 		}
@@ -152,6 +175,9 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		return nil, err
 	}
 	b := &bridge{Config: config, mesh: destination, closeDirectory: closeDirectory, tasks: make(chan *task, loaderCount)}
+	if len(b.PeerURLs) > 0 {
+		b.openSharedProgress(directory)
+	}
 	if b.cursor, err = loadCursor(directory, b.getRange(), b.Selection); errors.Is(err, errChecksum) {
 		b.Logger.Warn("the cursor is corrupt, publishing the range again", "path", b.cursor.path)
 		err = nil
@@ -213,11 +239,17 @@ func (b *bridge) getRange() units.BlockRange {
 
 func (b *bridge) runStages(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
-	for _, runStage := range []func(context.Context) error{
+	stages := []func(context.Context) error{
 		b.followSource, b.followMeshTiles, b.deliverCheckpoints, b.seedShards, b.refreshMembership,
-		b.feedLive, b.feedBackfill, b.feedUnsaved, b.feedNeededTiles, b.publishRunRoots, b.publishStoredRuns,
+		b.feedUnsaved, b.feedNeededTiles, b.publishRunRoots, b.publishStoredRuns,
 		b.runScheduler, b.finishRange, b.persistCursor, b.reportProgress,
-	} {
+	}
+	if b.shared == nil {
+		stages = append(stages, b.feedLive, b.feedBackfill)
+	} else {
+		stages = append(stages, b.feedShared, b.finishUnits, b.readPeers, b.persistSharedProgress)
+	}
+	for _, runStage := range stages {
 		group.Go(func() error {
 			if err := runStage(groupContext); groupContext.Err() == nil {
 				return err
@@ -226,6 +258,11 @@ func (b *bridge) runStages(ctx context.Context) error {
 		})
 	}
 	err := group.Wait()
+	if errors.Is(err, errRangePublished) && b.shared != nil {
+		err = errors.Join(b.cursor.removeFile(), os.RemoveAll(b.shared.path))
+		timing.Sleep(ctx, lingerTime)
+		return err
+	}
 	if errors.Is(err, errRangePublished) {
 		return b.cursor.removeFile()
 	}

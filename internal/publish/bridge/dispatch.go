@@ -100,8 +100,12 @@ func (d *dispatcher) handleTick(now time.Time) {
 	if state == StateCutOff && d.current.rule.knownCount < network.SavedCopies {
 		state = StateTooFewNodes
 	}
-	if state == StateMeshFull {
+	// The units of a shared range have no order of age.
+	isOrdered := state == StateMeshFull && d.shared == nil
+	if isOrdered {
 		d.tracker.restrictToOldest(now)
+	}
+	if d.hasRevokedClaims.Swap(false) || isOrdered {
 		d.scheduler.removeRevokedTasks(now)
 	}
 	if previous, _ := d.blockedState.getValue(); state == previous {

@@ -80,9 +80,19 @@ func (f *feeder) describeClaims(ctx context.Context, claims []*claim) ([]descrip
 	return descriptors, nil
 }
 
-// loadTile asks the mesh for a tile that the source has only in part. It returns nil if a
-// later attempt may succeed, and an error once a finite range has waited meshDataTimeout for it.
+// loadTile is loadTileHashes with a prover.
 func (f *feeder) loadTile(ctx context.Context, index uint64) (*fullTile, error) {
+	hashes, err := f.loadTileHashes(ctx, index)
+	if hashes == nil {
+		return nil, err
+	}
+	prover, err := commitment.NewTileProver(hashes)
+	return &fullTile{hashes, prover}, err
+}
+
+// loadTileHashes asks the mesh for a tile that the source has only in part. It returns nil if a
+// later attempt may succeed, and an error once a finite range has waited meshDataTimeout for it.
+func (f *feeder) loadTileHashes(ctx context.Context, index uint64) ([]ledger.Hash, error) {
 	hashes, sourceErr := f.readTile(ctx, index)
 	if errors.Is(sourceErr, chain.ErrInvalidChain) {
 		return nil, sourceErr
@@ -94,8 +104,7 @@ func (f *feeder) loadTile(ctx context.Context, index uint64) (*fullTile, error) 
 		}
 	}
 	delete(f.missingTimes, index)
-	prover, err := commitment.NewTileProver(hashes)
-	return &fullTile{hashes, prover}, err
+	return hashes, nil
 }
 
 func (f *feeder) reportMissingTile(index uint64, cause error) error {
@@ -104,7 +113,8 @@ func (f *feeder) reportMissingTile(index uint64, cause error) error {
 	if f.missingTimes[index].IsZero() || f.isBlocked() || f.follower.GetSnapshot().IsSyncing() {
 		f.missingTimes[index] = time.Now()
 	}
-	if f.Last != units.NoLastBlock && f.tracker.getCursor() >= first && time.Since(f.missingTimes[index]) > meshDataTimeout {
+	isNeeded := f.tracker.getCursor() >= first || f.shared != nil
+	if f.Last != units.NoLastBlock && isNeeded && time.Since(f.missingTimes[index]) > meshDataTimeout {
 		return err
 	}
 	f.warnings.Do(func() { f.Logger.Warn("postponing the blocks of a tile", "error", err) })

@@ -39,7 +39,8 @@ const (
 // Status is the JSON document at /status.
 type Status struct {
 	State string
-	// SavedCount and CommittedCount count the blocks of the bridge's range.
+	// SavedCount and CommittedCount count the blocks of the bridge's range. In a shared
+	// range, SavedCount is an estimate that includes the other bridges' blocks.
 	SavedCount, CommittedCount uint64
 	// IsPartial is set if the bridge has a Selection. SavedCount then includes the blocks that it has skipped.
 	IsPartial bool `json:",omitzero"`
@@ -68,6 +69,9 @@ func (b *bridge) getStatus() Status {
 	status := b.tracker.getStatus()
 	status.Lease = signer.NewLeaseStatus(b.signers.GetPolicy().Lease, time.Now())
 	status.IsPartial = b.Part.Count > 0 || len(b.ranges) > 0
+	if b.shared != nil {
+		status.SavedCount = b.shared.countSavedBlocks()
+	}
 	status.UnindexedCount = b.countUnsignedRuns()
 	status.UnstoredCount = b.runPublisher.countUnsavedBlocks()
 	current, isCrawled := b.membership.getValue()
