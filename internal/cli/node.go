@@ -45,12 +45,16 @@ Peers must be able to reach its UDP port. The data directory never exceeds --cap
 	httpListen := command.Flags().String("http-listen", "", "TCP `ADDRESS` at which to serve browsers over HTTP, as an entry node (default: none)")
 	trustedProxies := command.Flags().StringSlice("trusted-proxies", nil, "comma-separated `PREFIXES` of proxies whose X-Forwarded-For is believed, besides loopback and private addresses")
 	mapping := command.Flags().String("nat", "auto", "port mapping `METHOD`: auto (only if peers on the Internet cannot reach the node), none, upnp, pmp or pmp:ROUTER_IP")
+	var gatewayCache units.Size
+	command.Flags().Var(&gatewayCache, "gateway-cache",
+		"memory for the pieces that browsers have fetched, such as 128MB on an entry node; 0 for 4MiB")
 	var monthlyUpload units.Size
 	command.Flags().Var(&monthlyUpload, "monthly-upload", "most bytes to send per calendar month (UTC), such as 300GB; 0 for no bound")
 	bindNodeFlags(command, hooks, "most disk space that the data directory may use", func(ctx context.Context, config node.Config) (err error) {
 		if config.PortMapping, err = reachability.ParsePortMapping(*mapping); err != nil {
 			return NewUsageError("--nat: %w", err)
 		}
+		config.GatewayCacheSize = int(min(int64(gatewayCache), math.MaxInt))
 		for _, text := range *trustedProxies {
 			prefix, err := netip.ParsePrefix(strings.TrimSpace(text))
 			if err != nil {

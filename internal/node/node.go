@@ -62,6 +62,8 @@ type Config struct {
 	ExpectedNodeCount int
 	// MetricsListen is the TCP address of /metrics and /status; empty means none.
 	MetricsListen string
+	// GatewayCacheSize is gateway.Config.CacheSize.
+	GatewayCacheSize int
 	// TrustedProxies is as in gateway.Config.
 	TrustedProxies []netip.Prefix
 	// HTTPListen is the TCP address at which the node serves browsers; empty means none.

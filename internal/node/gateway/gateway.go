@@ -129,8 +129,8 @@ type Config struct {
 	Meter *uplink.Meter
 	// TrustedProxies may name their client in X-Forwarded-For, as loopback and private addresses always may.
 	TrustedProxies []netip.Prefix
-	// IsEntry selects the larger cache of a node that serves HTTP.
-	IsEntry bool
+	// CacheSize bounds the bytes of the cached pieces. 0 means DefaultCacheSize.
+	CacheSize int
 	// IsHTTPUnpaced leaves HTTP responses to TCP's congestion control, without the throttles.
 	IsHTTPUnpaced bool
 }

@@ -148,6 +148,18 @@ func TestCachedPieceGetsTheCurrentCheckpointUnlessItWasReplaced(t *testing.T) {
 	testmesh.RequireEqual(t, "fetches of a pending block and its replacement", server.fetchCount.Load(), 2)
 }
 
+func TestCacheSizeBoundsTheCachedPieces(t *testing.T) {
+	for cacheSize, expectedCount := range map[int]int32{0: 2, 1: 4} {
+		server := startLedgerServer(t, testmesh.LongLedgerSize, nil)
+		server.Server = (&gatewaytest.Server{Fetch: server.fetchReply, CacheSize: cacheSize}).Start(t)
+		server.SetState(server.State)
+		for _, path := range []string{"/v1/body/0", "/v1/body/1", "/v1/body/0", "/v1/body/1"} {
+			server.readResponse(t, path)
+		}
+		testmesh.RequireEqual(t, "fetches", server.fetchCount.Load(), expectedCount)
+	}
+}
+
 func TestOnlyFinalBlocksAreCacheableForLong(t *testing.T) {
 	server := startLedgerServer(t, 3, nil)
 	server.adoptState(server.signers.BuildState(t, server.Hashes[:1], server.Hashes[1:2]))

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"net/netip"
@@ -18,10 +19,10 @@ import (
 )
 
 const (
-	// sessionCacheSize holds the pieces of the last few minutes, which the tabs of one
-	// node share. entryCacheSize holds those of two hours. Both fill only under demand.
-	sessionCacheSize = 4 << 20
-	entryCacheSize   = 128 << 20
+	// DefaultCacheSize holds the pieces of the last minute, and keeps a node under 100 MB resident. With 128 MiB, an
+	// entry node saves a lookup for about a quarter more of its payloads, and has over 200 MB. Raise it on an
+	// entry node with memory to spare. See journal/page-tail.md.
+	DefaultCacheSize = 4 << 20
 	// fetchTimeout admits the largest piece at 1 Mbit/s. The backend ends a fetch without progress sooner.
 	fetchTimeout = 5 * time.Minute
 )
@@ -41,11 +42,10 @@ type pieceSource struct {
 }
 
 func newPieceSource(config *Config, limits *limits) *pieceSource {
-	cacheSize := sessionCacheSize
-	if config.IsEntry {
-		cacheSize = entryCacheSize
+	return &pieceSource{
+		config: config, limits: limits, cache: cache.New(cmp.Or(config.CacheSize, DefaultCacheSize)),
+		fetches: make(map[content.Key]*sharedFetch),
 	}
-	return &pieceSource{config: config, limits: limits, cache: cache.New(cacheSize), fetches: make(map[content.Key]*sharedFetch)}
 }
 
 // computeCacheID is equal for the number and the hash of a recent block.

@@ -22,6 +22,8 @@ import (
 
 // Server is a gateway without a node. It names itself as the only peer and holder.
 type Server struct {
+	// CacheSize is that of gateway.Config.
+	CacheSize int
 	// IsUplinkBusy, BuildLocalReply and FindHolders are those of gateway.Config.
 	IsUplinkBusy    func() bool
 	BuildLocalReply func(content.Key) *content.Reply
@@ -55,7 +57,7 @@ func (s *Server) Start(t testing.TB) *Server {
 	}
 	served := gateway.New(gateway.Config{
 		IsUplinkBusy: s.IsUplinkBusy, BuildLocalReply: s.BuildLocalReply, FindHolders: s.FindHolders,
-		Backend: backend{s}, PrivateKey: privateKey, Throttle: s.Throttle,
+		Backend: backend{s}, PrivateKey: privateKey, Throttle: s.Throttle, CacheSize: s.CacheSize,
 	})
 	s.Gateway = served
 	s.SetState(new(commitment.State))
