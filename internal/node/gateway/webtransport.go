@@ -14,6 +14,7 @@ import (
 	"github.com/quic-go/webtransport-go"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -78,11 +79,17 @@ func (g *Gateway) ServeConnection(conn *quic.Conn) {
 	}
 }
 
+// connectionKey is the context key of a request's *quic.Conn.
+type connectionKey struct{}
+
 func (g *Gateway) newWebTransportServer() *webtransport.Server {
 	mux := http.NewServeMux()
 	mux.HandleFunc(SessionPath, g.serveSession)
+	addConnection := func(ctx context.Context, conn *quic.Conn) context.Context {
+		return context.WithValue(ctx, connectionKey{}, conn)
+	}
 	return &webtransport.Server{
-		H3:          &http3.Server{Handler: mux, MaxHeaderBytes: maxHeaderSize},
+		H3:          &http3.Server{Handler: mux, MaxHeaderBytes: maxHeaderSize, ConnContext: addConnection},
 		Config:      &sessionLimits,
 		CheckOrigin: func(*http.Request) bool { return true },
 	}
@@ -97,6 +104,9 @@ func (g *Gateway) serveSession(writer http.ResponseWriter, request *http.Request
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // It is a UDP address.
 	if path := request.URL.Query().Get(SessionRequestKey); path != "" {
 		go g.pushResponse(session, remote, path)
+	} else {
+		// Only the sessions with holders start with a request, and a page opens several of those together.
+		quicstream.MarkSoleSender(request.Context().Value(connectionKey{}).(*quic.Conn))
 	}
 	for {
 		ctx, cancel := context.WithTimeout(session.Context(), sessionIdleTimeout)

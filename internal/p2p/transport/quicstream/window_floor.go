@@ -21,6 +21,8 @@ const (
 	// Such a path starts at nearInitialRate bytes per second, which fills the median uplink at once.
 	// Jitter ends quic-go's slow start early, so a smaller window would last for several round trips.
 	nearInitialRate = 2_500_000
+	// maxSharedInitialWindow applies if other new connections may share the downlink: three fill a wifi link at once.
+	maxSharedInitialWindow = 80_000
 	// cellularInitialWindow is half a round trip faster than quic-go's 38 kB, and fits a cellular link with a short
 	// queue. It would overflow a weak link, whose round trip exceeds maxCellularRoundTrip.
 	cellularInitialWindow = 60_000
@@ -41,10 +43,13 @@ type progressStep struct {
 }
 
 // getInitialWindow returns the least window of a connection that has yet to send its first one, or else 0.
-func (p sendProgress) getInitialWindow() int64 {
+func (p sendProgress) getInitialWindow(isSoleSender bool) int64 {
 	size := int64(cellularInitialWindow)
 	if p.minRoundTrip < maxNearRoundTrip {
 		size = int64(nearInitialRate * p.minRoundTrip.Seconds())
+	}
+	if !isSoleSender {
+		size = min(size, maxSharedInitialWindow)
 	}
 	if p.minRoundTrip >= maxCellularRoundTrip || p.lostBytes > 0 || p.ackedBytes >= size/2 {
 		return 0

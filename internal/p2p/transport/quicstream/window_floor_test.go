@@ -46,8 +46,11 @@ func TestOnlyNewConnectionsWithoutLossGetTheLargerInitialWindow(t *testing.T) {
 		{minRoundTrip: near, ackedBytes: 50_000}: 0,
 		{}:                                       0,
 	} {
-		if actual := progress.getInitialWindow(); actual != expected {
+		if actual := progress.getInitialWindow(true); actual != expected {
 			t.Errorf("%+v: the initial window is %d, expected %d", progress, actual, expected)
+		}
+		if actual := progress.getInitialWindow(false); actual != min(expected, maxSharedInitialWindow) {
+			t.Errorf("%+v: the shared initial window is %d, expected at most %d", progress, actual, expected)
 		}
 	}
 }

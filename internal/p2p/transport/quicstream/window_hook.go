@@ -17,8 +17,9 @@ import (
 // Replace this file once quic-go accepts a congestion controller.
 type windowHook struct {
 	// conn is nil while the hook is inactive.
-	conn  atomic.Pointer[quic.Conn]
-	floor windowFloor
+	conn         atomic.Pointer[quic.Conn]
+	isSoleSender atomic.Bool
+	floor        windowFloor
 }
 
 // newWindowHook is a quic.Config.Tracer.
@@ -26,6 +27,10 @@ func newWindowHook(context.Context, bool, quic.ConnectionID) qlogwriter.Trace { 
 
 // enableWindowFloor requires a connection whose tracer is newWindowHook.
 func enableWindowFloor(conn *quic.Conn) { conn.QlogTrace().(*windowHook).conn.Store(conn) }
+
+// MarkSoleSender raises the initial window of a connection of the secondary protocol, whose
+// responses do not start together with those of other connections to the same peer.
+func MarkSoleSender(conn *quic.Conn) { conn.QlogTrace().(*windowHook).isSoleSender.Store(true) }
 
 func (h *windowHook) AddProducer() qlogwriter.Recorder { return h }
 
@@ -46,7 +51,7 @@ func (h *windowHook) RecordEvent(event qlogwriter.Event) {
 		minRoundTrip:    metrics.MinRTT, // It is 0 before the first sample, where that of stats is 100 ms.
 		latestRoundTrip: stats.LatestRTT,
 	}
-	floor := max(h.floor.updateSize(progress), progress.getInitialWindow())
+	floor := max(h.floor.updateSize(progress), progress.getInitialWindow(h.isSoleSender.Load()))
 	if floor > int64(metrics.CongestionWindow) {
 		setCongestionWindow(conn, floor)
 	}

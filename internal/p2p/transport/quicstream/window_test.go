@@ -14,6 +14,7 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -38,6 +39,7 @@ func (downloadServer) GetTLSConfig() *tls.Config {
 }
 
 func (s downloadServer) ServeConnection(conn *quic.Conn) {
+	quicstream.MarkSoleSender(conn)
 	if stream, err := conn.OpenUniStream(); err == nil {
 		_, _ = stream.Write(make([]byte, downloadSize))
 		_ = stream.Close()
