@@ -61,3 +61,23 @@ func benchmarkBlocks(b *testing.B, name string, blocks ...ledger.Block) {
 		}
 	})
 }
+
+// BenchmarkCanRelaySegment measures what a slot's node or a gateway adds to the verification of a 1.1 MB block.
+func BenchmarkCanRelaySegment(b *testing.B) {
+	source, err := synthetic.Open(synthetic.Config{BlockSize: 1_100_000, Seed: 1, BlockCount: 2, StartTime: time.Now()})
+	requireNoError(b, err)
+	defer source.Close()
+	block, err := source.ReadBlock(b.Context(), 1)
+	requireNoError(b, err)
+	payload := content.EncodeBlockPayload(block)
+	manifest, err := content.ParseManifest(content.KindBlock, payload)
+	requireNoError(b, err)
+	b.ReportAllocs()
+	for b.Loop() {
+		for index, segment := range manifest.Segments {
+			if !manifest.CanRelaySegment(index, payload[segment.Offset:][:segment.Size]) {
+				b.Fatalf("segment %d of the encoder's own payload cannot be relayed", index)
+			}
+		}
+	}
+}

@@ -78,11 +78,16 @@ func HasOwnBoundaries(block ledger.Block, encoded []byte) bool {
 
 // CanRelaySegment reports whether this encoder compresses the content of Segments[index] to exactly compressed.
 func (m *Manifest) CanRelaySegment(index int, compressed []byte) bool {
-	data, err := decompressSegment(nil, compressed, m.Segments[index].DecodedSize)
+	decodedSize := m.Segments[index].DecodedSize
+	buffer := segmentBuffers.Get().(*bytes.Buffer)
+	defer segmentBuffers.Put(buffer)
+	buffer.Reset()
+	buffer.Grow(decodedSize + compression.DecoderSlack + len(compressed))
+	data, err := decompressSegment(buffer.AvailableBuffer(), compressed, decodedSize)
 	if err != nil {
 		return false
 	}
-	var own bytes.Buffer
-	compression.WriteFrame(&own, data)
-	return bytes.Equal(own.Bytes(), compressed)
+	buffer.Write(data) // This moves nothing if the decoder wrote to the buffer.
+	compression.WriteFrame(buffer, data)
+	return bytes.Equal(buffer.Bytes()[len(data):], compressed)
 }
