@@ -7,6 +7,9 @@ import (
 	"syscall"
 )
 
+// nonblockingFlag has no effect on a regular file. Without it, package os sets and clears it in 4 system calls.
+const nonblockingFlag = syscall.O_NONBLOCK
+
 // statBlockSize is the unit of st_blocks, whatever the file system's block size.
 const statBlockSize = 512
 

@@ -7,6 +7,8 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+const nonblockingFlag = 0
+
 var getDiskFreeSpace = windows.NewLazySystemDLL("kernel32.dll").NewProc("GetDiskFreeSpaceW")
 
 // getAllocatedSize returns the length, which the store rounds up to clusters.

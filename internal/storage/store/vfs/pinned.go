@@ -92,7 +92,7 @@ func (p *Pinned) runOperation(path string, operation func(root *os.Root, name st
 
 func (p *Pinned) openFile(path string, flags int) (file *os.File, err error) {
 	err = p.runOperation(path, func(root *os.Root, name string) error {
-		file, err = root.OpenFile(name, flags, fileMode)
+		file, err = root.OpenFile(name, flags|nonblockingFlag, fileMode)
 		return err
 	})
 	return file, err
@@ -120,7 +120,7 @@ func (p *Pinned) Overwrite(path string, data []byte) error {
 // Open implements FS. Unlike an os.Root, it follows a symbolic link out of the directory, such as one to a key.
 func (p *Pinned) Open(path string) (file Reader, err error) {
 	err = p.runOperation(path, func(root *os.Root, name string) error {
-		if file, err = root.Open(name); err != nil {
+		if file, err = root.OpenFile(name, os.O_RDONLY|nonblockingFlag, 0); err != nil {
 			if _, linkErr := root.Readlink(name); linkErr == nil {
 				file, err = os.Open(path)
 			}
