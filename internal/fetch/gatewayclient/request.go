@@ -74,6 +74,10 @@ func (o *Operation) recordBytes(ctx context.Context, a *attempt, data []byte, si
 		}
 	}
 	if o.SizeLimit > MaxControlSize {
+		if len(a.received)+byteCount > cap(a.received) {
+			// append grows by a quarter, and so copies a large response four times.
+			a.received = slices.Grow(a.received, len(a.received)+byteCount)
+		}
 		if a.received = append(a.received, data...); o.furthest == nil || a.getPrefixSize() > o.furthest.getPrefixSize() {
 			o.furthest = a
 		}
