@@ -14,8 +14,8 @@ const checksumPageSize = 4096
 
 // DiskSource reads the payload of one stored block.
 type DiskSource struct {
-	// ReadRange returns up to size bytes from offset on, which may be damaged.
-	ReadRange func(offset, size int) []byte
+	// AppendRange appends up to size bytes from offset on, which may be damaged.
+	AppendRange func(output []byte, offset, size int) []byte
 	// ReadWhole returns the payload, or nil. It lets the store find and remove a damaged record.
 	ReadWhole func() []byte
 }
@@ -43,7 +43,7 @@ func NewDiskEntry(verified *record.Record, source DiskSource) *Entry {
 	for page := range slices.Chunk(verified.Payload, checksumPageSize) {
 		disk.checksums = append(disk.checksums, crc32.Checksum(page, checksumTable))
 	}
-	if size := min(disk.size, checksumPageSize); !disk.checkPages(source.ReadRange(0, size), 0, size) {
+	if size := min(disk.size, checksumPageSize); !disk.checkPages(source.AppendRange(nil, 0, size), 0, size) {
 		return nil
 	}
 	manifests, _ := verified.SplitPayload(content.KindBlock)
@@ -82,37 +82,36 @@ func (d *diskPayload) checkPages(data []byte, start, end int) bool {
 	return true
 }
 
-// readChecked returns the block's payload at [start, end), or nil if the disk no longer has it.
-func (d *diskPayload) readChecked(start, end int) []byte {
+// appendChecked appends the block's payload at [start, end), or returns nil if the disk no longer has it.
+func (d *diskPayload) appendChecked(output []byte, start, end int) []byte {
 	pageStart := start - start%checksumPageSize
 	pageEnd := min(d.size, (end+checksumPageSize-1)/checksumPageSize*checksumPageSize)
-	pages := d.source.ReadRange(pageStart, pageEnd-pageStart)
+	length := len(output)
+	output = d.source.AppendRange(output, pageStart, pageEnd-pageStart)
+	pages := output[length:]
 	if !d.checkPages(pages, pageStart, pageEnd) {
 		// The file is damaged or gone, or the payload has moved because the record has gained its proof.
 		whole := d.source.ReadWhole()
 		if len(whole) != d.size || !d.checkPages(whole[pageStart:pageEnd], pageStart, pageEnd) {
 			return nil
 		}
-		pages = bytes.Clone(whole[pageStart:pageEnd])
+		pages = whole[pageStart:pageEnd]
 	}
-	return pages[start-pageStart : end-pageStart]
+	return append(output[:length], pages[start-pageStart:end-pageStart]...)
 }
 
-// readRange is record.Record.GetPayloadRange, but returns nil if the disk no longer has the bytes.
-func (d *diskPayload) readRange(kind content.Kind, start, end int) []byte {
+// appendRange appends the result of record.Record.GetPayloadRange, or returns nil if the disk no longer has the bytes.
+func (d *diskPayload) appendRange(output []byte, kind content.Kind, start, end int) []byte {
 	piece := d.pieces[kind]
 	manifestSize := len(piece.manifest)
 	start = max(start, 0)
 	end = min(end, manifestSize+piece.end-piece.start)
 	if start >= end {
-		return nil
+		return output
 	}
+	output = append(output, piece.manifest[min(start, manifestSize):min(end, manifestSize)]...)
 	if end <= manifestSize {
-		return piece.manifest[start:end]
+		return output
 	}
-	segments := d.readChecked(piece.start+max(start-manifestSize, 0), piece.start+end-manifestSize)
-	if start >= manifestSize || segments == nil {
-		return segments
-	}
-	return slices.Concat(piece.manifest[start:], segments)
+	return d.appendChecked(output, piece.start+max(start-manifestSize, 0), piece.start+end-manifestSize)
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
@@ -22,8 +24,8 @@ type memoryDisk struct {
 
 func (d *memoryDisk) getSource() cache.DiskSource {
 	return cache.DiskSource{
-		ReadRange: func(offset, size int) []byte {
-			return bytes.Clone(d.file[min(offset, len(d.file)):min(offset+size, len(d.file))])
+		AppendRange: func(output []byte, offset, size int) []byte {
+			return append(output, d.file[min(offset, len(d.file)):min(offset+size, len(d.file))]...)
 		},
 		ReadWhole: func() []byte {
 			d.wholeReadCount++
@@ -32,7 +34,7 @@ func (d *memoryDisk) getSource() cache.DiskSource {
 	}
 }
 
-func newDiskEntry(t *testing.T) (*record.Record, *memoryDisk, *cache.Entry) {
+func newDiskEntry(t testing.TB) (*record.Record, *memoryDisk, *cache.Entry) {
 	block := record.FromBlock(0, testmesh.NewItemBlock(t, 0, testmesh.PlanTransfers(300, 1000)), nil)
 	disk := &memoryDisk{file: bytes.Clone(block.Payload)}
 	return block, disk, cache.NewDiskEntry(block, disk.getSource())
@@ -90,4 +92,39 @@ func TestOtherEncodingOnDiskGivesNoDiskEntry(t *testing.T) {
 	block, disk, _ := newDiskEntry(t)
 	disk.file = disk.file[1:]
 	testmesh.RequireEqual(t, "entry", cache.NewDiskEntry(block, disk.getSource()), nil)
+}
+
+func TestRangeFromDiskEqualsRangeFromMemory(t *testing.T) {
+	block, disk, onDisk := newDiskEntry(t)
+	inMemory := cache.NewEntry(block)
+	random := rand.New(rand.NewPCG(2, 0))
+	for range 1000 {
+		request := &wire.GetRange{Kind: payloadKinds[random.IntN(len(payloadKinds))]}
+		if random.IntN(2) == 0 {
+			request.ParitySize = transport.FragmentSize
+		}
+		size := len(inMemory.GetPayload(request.Kind))
+		for range 1 + random.IntN(3) {
+			span := wire.Span{Offset: uint32(random.IntN(size) >> random.IntN(12)), Size: uint32(1 + random.IntN(size/4))}
+			request.Spans = append(request.Spans, span)
+		}
+		if !bytes.Equal(onDisk.ReadRange(request), inMemory.ReadRange(request)) {
+			t.Fatalf("the replies to %+v differ", request)
+		}
+	}
+	disk.file[len(block.Payload)/2] ^= 1
+	whole := &wire.GetRange{Kind: content.KindBlock, Spans: []wire.Span{{Size: uint32(len(block.Payload))}}}
+	whole.ParitySize = transport.FragmentSize
+	testmesh.RequireEqual(t, "reply with a damaged byte", onDisk.ReadRange(whole), nil)
+}
+
+// BenchmarkRangeFromDisk measures a first credit with parity, which starts inside the manifest.
+func BenchmarkRangeFromDisk(b *testing.B) {
+	block, _, onDisk := newDiskEntry(b)
+	request := &wire.GetRange{Kind: content.KindBlock, Spans: []wire.Span{{Offset: 8, Size: uint32(len(block.Payload) / 2)}}}
+	request.ParitySize = transport.FragmentSize
+	b.ReportAllocs()
+	for b.Loop() {
+		b.SetBytes(int64(len(onDisk.ReadRange(request))))
+	}
 }

@@ -95,7 +95,7 @@ func (e *Entry) GetSize() int {
 // GetPayload is record.Record.GetPayload, wherever the payload is.
 func (e *Entry) GetPayload(kind content.Kind) []byte {
 	if e.IsOnDisk() {
-		return e.disk.readRange(kind, 0, e.disk.size)
+		return e.disk.appendRange(nil, kind, 0, e.disk.size)
 	}
 	return e.Record.GetPayload(kind)
 }
@@ -103,7 +103,7 @@ func (e *Entry) GetPayload(kind content.Kind) []byte {
 // GetPayloadRange is record.Record.GetPayloadRange, wherever the payload is.
 func (e *Entry) GetPayloadRange(kind content.Kind, start, end int) []byte {
 	if e.IsOnDisk() {
-		return e.disk.readRange(kind, start, end)
+		return e.disk.appendRange(nil, kind, start, end)
 	}
 	return e.Record.GetPayloadRange(kind, start, end)
 }
@@ -155,6 +155,11 @@ func (e *Entry) WatchLayout(kind content.Kind) (layout wire.PayloadLayout, chang
 
 // ReadRange returns the reply to request, or nil unless the entry has all requested bytes.
 func (e *Entry) ReadRange(request *wire.GetRange) []byte {
+	if e.IsOnDisk() {
+		return request.BuildReply(func(output []byte, start, end int) []byte {
+			return e.disk.appendRange(output, request.Kind, start, end)
+		})
+	}
 	var layout wire.PayloadLayout
 	if e.IsPartial() {
 		layout = e.BuildLayout(request.Kind)

@@ -68,8 +68,8 @@ func (s *Server) buildDiskEntry(id content.ID, stored *record.Record) *cache.Ent
 	}
 	payloadOffset := len(prefix) - len(decoded.Payload)
 	return cache.NewDiskEntry(stored, cache.DiskSource{
-		ReadRange: func(offset, size int) []byte {
-			return s.archive.ReadUnverifiedRange(id, payloadOffset+offset, size)
+		AppendRange: func(output []byte, offset, size int) []byte {
+			return s.archive.AppendUnverifiedRange(output, id, payloadOffset+offset, size)
 		},
 		ReadWhole: func() []byte {
 			s.readCache.Remove(id)

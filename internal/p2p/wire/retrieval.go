@@ -238,16 +238,22 @@ func (m *GetRange) GetBurstInterval() time.Duration {
 
 // JoinSpans returns the reply to m, or nil if readRange lacks a byte of it. The result may be that of readRange.
 func (m *GetRange) JoinSpans(readRange func(start, end int) []byte) []byte {
+	return m.BuildReply(func(output []byte, start, end int) []byte {
+		if len(m.Spans) == 1 && m.ParitySize == 0 {
+			return readRange(start, end)
+		}
+		return append(output, readRange(start, end)...)
+	})
+}
+
+// BuildReply is like JoinSpans, but appendRange writes each span to the reply itself.
+func (m *GetRange) BuildReply(appendRange func(output []byte, start, end int) []byte) []byte {
 	joined := make([]byte, m.ParitySize)
 	for _, span := range m.Spans {
 		start := int(min(span.Offset, content.MaxPayloadSize))
-		switch data := readRange(start, start+int(span.Size)); {
-		case len(data) != int(span.Size):
+		expectedSize := len(joined) + int(span.Size)
+		if joined = appendRange(joined, start, start+int(span.Size)); len(joined) != expectedSize {
 			return nil
-		case len(m.Spans) == 1 && m.ParitySize == 0:
-			return data
-		default:
-			joined = append(joined, data...)
 		}
 	}
 	if parity := joined[:m.ParitySize]; len(parity) > 0 {
