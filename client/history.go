@@ -12,11 +12,18 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
-// maxItemsPerBlock item reads of 12 kB cost about a third of a large block. Beyond that, the whole block is faster.
-const maxItemsPerBlock = 32
+const (
+	// maxItemsPerBlock item reads of 12 kB cost about a third of a large block. Beyond that, the whole block is faster.
+	maxItemsPerBlock = 32
+	// An interactive read asks several holders, each of which sends the item. That is worth its bytes only for the last
+	// interactiveBlockCount blocks of a history, because a slow read of an earlier one overlaps with later reads.
+	interactiveBlockCount = 8
+)
 
 // AddressBlock is all transactions of one block that touch an address: as sender, recipient, created contract, emitter
 // of a log, or topic. A transfer inside a contract call that emits no log is not among them.
@@ -92,9 +99,13 @@ func (c *Client) readAddressBlocks(
 			})
 			continue
 		}
+		purpose := wire.PurposeInteractive
+		if block.Hash == (ledger.Hash{}) && offset < len(candidates)-interactiveBlockCount {
+			purpose = wire.PurposeBulk
+		}
 		for listed := range block.Transactions {
 			group.Go(func() error {
-				hash, err := c.fillFromItem(ctx, block, &block.Transactions[listed])
+				hash, err := c.fillFromItem(ctx, block, &block.Transactions[listed], purpose)
 				if listed == 0 {
 					blocks[offset].Hash = hash
 				}
@@ -124,10 +135,10 @@ func describeFalsePosition(block AddressBlock, transactionIndex uint64) error {
 
 // fillFromItem returns the hash of block.
 func (c *Client) fillFromItem(
-	ctx context.Context, block AddressBlock, candidate *AddressTransaction,
+	ctx context.Context, block AddressBlock, candidate *AddressTransaction, purpose wire.Purpose,
 ) (hash ledger.Hash, err error) {
-	key := content.Key{Kind: content.KindItem, Index: candidate.Index}
-	piece, err := c.fetchOfBlock(ctx, key, block.Number, block.Hash)
+	request := fetch.Request{Key: content.Key{Kind: content.KindItem, Index: candidate.Index}, Purpose: purpose}
+	piece, err := c.fetchResultOfBlock(ctx, request, block.Number, block.Hash)
 	if err != nil {
 		return hash, err
 	}
