@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"errors"
-	"fmt"
 	"iter"
 	"maps"
 	"slices"
@@ -46,7 +45,7 @@ func (c *Client) SubscribeAddress(
 				if cursor == nil {
 					cursor = newAddressCursor(latest.Number)
 				}
-				blocks, err = c.readNewBlocks(ctx, address, cursor, latest)
+				blocks, err = c.readNewBlocks(ctx, address, cursor, latest.Piece)
 			}
 			for _, block := range blocks {
 				block.ResumeNumber = max(cursor.first, min(block.Number+1, latest.finalCount))
@@ -89,7 +88,7 @@ func (c *addressCursor) addBlock(block AddressBlock) {
 
 // readNewBlocks returns latest, after those of its ancestors that cursor lacks.
 func (c *Client) readNewBlocks(
-	ctx context.Context, address common.Address, cursor *addressCursor, latest finalityHead,
+	ctx context.Context, address common.Address, cursor *addressCursor, latest *content.Piece,
 ) ([]AddressBlock, error) {
 	if latest.Number < cursor.first || cursor.hashes[latest.Number] == latest.Hash {
 		return nil, nil
@@ -98,10 +97,10 @@ func (c *Client) readNewBlocks(
 	if err != nil {
 		return nil, err
 	}
-	waitForSlot(ctx, latest.Piece)
+	waitForSlot(ctx, latest)
 	// Each pass adds one ancestor, and finds the other buckets in the cache.
 	for first := min(cursor.next, latest.Number); first >= view.recentStart; first-- {
-		buckets, err := c.readAddressBuckets(ctx, address, first, latest.Piece)
+		buckets, err := c.readAddressBuckets(ctx, address, first, latest)
 		if err != nil {
 			return nil, err
 		}
@@ -109,20 +108,22 @@ func (c *Client) readNewBlocks(
 			return c.readAddressBlocks(ctx, address, convertBuckets(buckets, address))
 		}
 	}
-	return c.catchUp(ctx, address, cursor.resumeNumber, latest, view.recentStart)
+	return view.catchUp(ctx, address, cursor.resumeNumber, latest)
 }
 
-// catchUp is readNewBlocks from block first, which is before recentStart. It returns that block even without a
+// catchUp is readNewBlocks from block first, which has no run of its own. It returns that block even without a
 // transaction, because it replaces the subscriber's blocks that were not final.
-func (c *Client) catchUp(
-	ctx context.Context, address common.Address, first uint64, latest finalityHead, recentStart uint64,
+func (v indexView) catchUp(
+	ctx context.Context, address common.Address, first uint64, latest *content.Piece,
 ) ([]AddressBlock, error) {
-	finalEnd := min(latest.finalCount, latest.Number)
-	if finalEnd < recentStart && first >= c.index.setting.FromBlock {
-		if latest.finalCount == 0 {
-			return nil, fmt.Errorf("%w: no block up to %d is known to be final", ErrUnavailable, latest.Number)
-		}
-		return nil, describeGaps([]index.Range{{First: max(first, finalEnd), End: recentStart}})
+	c := v.client
+	finalEnd := min(v.checkpoint.Size, latest.Number)
+	switch {
+	case first < c.index.setting.FromBlock: // FetchHistory explains it.
+	case latest.Number < v.recentStart:
+		return nil, errReplaced // The device has slept since latest arrived.
+	case finalEnd < v.recentStart:
+		return nil, describeGaps([]index.Range{{First: max(first, finalEnd), End: v.recentStart}})
 	}
 	history, err := c.FetchHistory(ctx, address, first, content.ByNumber(max(finalEnd, first+1)-1))
 	if err != nil {
@@ -132,7 +133,7 @@ func (c *Client) catchUp(
 	if err != nil {
 		return nil, err
 	}
-	buckets, err := c.readAddressBuckets(ctx, address, finalEnd, latest.Piece)
+	buckets, err := c.readAddressBuckets(ctx, address, finalEnd, latest)
 	if err != nil {
 		return nil, err
 	}

@@ -29,7 +29,7 @@ import (
 const (
 	storedBlockCount = 4096 + 256 + 8
 	storedFinalCount = storedBlockCount - 4
-	// Every sparsePeriod-th block exists, and all from denseStart on. The others have only a hash.
+	// Every sparsePeriod-th block exists, as do block 1 and all from denseStart on. The others have only a hash.
 	sparsePeriod = 399
 	denseStart   = storedBlockCount - 12
 	// busyNumber has so many transactions of frequentAddress that its bucket has several parts.
@@ -57,7 +57,13 @@ type storedMesh struct {
 }
 
 func startStoredMesh(t *testing.T, mesh *testmesh.Mesh) *storedMesh {
-	m := &storedMesh{indexedMesh: &indexedMesh{Mesh: mesh, t: t, signers: mesh.Signers, finalCount: storedFinalCount}}
+	m := startEmptyStoredMesh(t, mesh)
+	m.publishLedger()
+	return m
+}
+
+func startEmptyStoredMesh(t *testing.T, mesh *testmesh.Mesh) *storedMesh {
+	m := &storedMesh{indexedMesh: &indexedMesh{Mesh: mesh, t: t, signers: mesh.Signers}}
 	mesh.Config.TransactionIndex = new(network.TransactionIndex)
 	nodeCount := 0
 	mesh.StartNodes(5, func(config *node.Config) {
@@ -71,7 +77,6 @@ func startStoredMesh(t *testing.T, mesh *testmesh.Mesh) *storedMesh {
 			}}
 		}
 	})
-	m.publishLedger()
 	return m
 }
 
@@ -96,12 +101,13 @@ func (m *storedMesh) setHandler(handle func(int, *transport.Request, transport.H
 }
 
 func (m *storedMesh) publishLedger() {
+	m.finalCount = storedFinalCount
 	m.hashes = commitmenttest.GenerateHashes(1, storedBlockCount)
 	m.blocks = make([]ledger.Block, storedBlockCount)
 	var numbers []int
 	var blocks []ledger.Block
 	for number := range storedBlockCount {
-		if number%sparsePeriod != 0 && number < denseStart {
+		if number%sparsePeriod != 0 && number != 1 && number < denseStart {
 			continue
 		}
 		var recipients []*common.Address

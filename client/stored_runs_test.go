@@ -268,6 +268,27 @@ func TestSubscriptionCatchesUpThroughStoredRuns(t *testing.T) {
 	})
 }
 
+func TestSuspendedSubscriptionCatchesUp(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startEmptyStoredMesh(t, mesh)
+		m.finalCount = 1
+		m.publishIndexed(0, 3, 0)
+		var blocks []client.AddressBlock
+		for block, err := range m.newReader().SubscribeAddress(t.Context(), frequentAddress, content.ByNumber(0)) {
+			testmesh.RequireNoError(t, err)
+			isReplaced := func(stored client.AddressBlock) bool { return stored.Number >= block.Number }
+			if blocks = append(slices.DeleteFunc(blocks, isReplaced), *block); block.Number == lastStoredNumber {
+				break
+			}
+			if block.Number == 2 {
+				m.publishLedger() // It replaces block 2.
+				m.storeRuns(largeRun, smallRun)
+			}
+		}
+		testmesh.RequireEqual(t, "positions", m.listPositions(blocks), m.scanRange(frequentAddress, 0, lastStoredNumber))
+	})
+}
+
 func TestStoredRunsUnderRandomFaults(t *testing.T) {
 	for seed := range uint64(2) {
 		testmesh.RunSubtest(t, fmt.Sprint("seed ", seed), func(t *testing.T, mesh *testmesh.Mesh) {

@@ -1,7 +1,7 @@
 // Follows an address, as client/address_subscription.go does.
 import type { Hex } from '../bytes.js';
 import type { FetchOptions } from '../client.js';
-import { OutsideIndexError, TooManyTransactionsError, UnavailableError } from '../errors.js';
+import { OutsideIndexError, TooManyTransactionsError } from '../errors.js';
 import type { SubscriptionOptions } from '../heads.js';
 import type { Piece } from '../verify/reply.js';
 import { type BucketReader, RECENT_BLOCK_COUNT, ReplacedError } from './buckets.js';
@@ -60,9 +60,9 @@ async function readNewBlocks(
     }
   }
   const first = cursor.resumeNumber;
-  const finalEnd = Math.min(head.checkpoint?.size ?? 0, head.number);
+  const finalEnd = Math.min(reader.getCheckpoint().size, head.number);
   if (finalEnd < recentStart && first >= reader.requireIndex()) {
-    if (finalEnd === 0) throw new UnavailableError(`unavailable: no block up to ${head.number} is known to be final`);
+    if (head.number < recentStart) throw new ReplacedError(); // The device has slept since the head arrived.
     throwIfGaps([{ first: Math.max(first, finalEnd), end: recentStart }]);
   }
   return catchUp(reader, address, [first, finalEnd], head, options);
