@@ -23,10 +23,14 @@ const (
 // removeInlinePayload makes a client request the payload as ranges.
 func removeInlinePayload(_ *wire.Get, reply *wire.GetReply) { reply.Payload = nil }
 
-// installWithholder announces each payload and never sends it.
+// installWithholder announces each payload and never sends it. It also accepts forwardable records, and forwards none.
 func installWithholder(h *handler) {
 	editReplies(h, removeInlinePayload)
 	interceptRequests(h, func(*wire.GetRange, *transport.Request) {})
+	interceptStreams(h, func(_ *wire.Forward, stream transport.Stream) {
+		_ = stream.SetDeadline(time.Time{})
+		_, _ = io.Copy(io.Discard, stream) // This ends when the requester times out.
+	})
 }
 
 // installAbsenceClaimer tells clients that every piece is absent, and names no
