@@ -73,6 +73,8 @@ type fixture struct {
 	requiresMeshState bool
 	// uploadedCount is the copies that nodes have stored from a bridge itself.
 	uploadedCount int
+	// uploadDelay is added to each offer of records from a bridge itself.
+	uploadDelay time.Duration
 }
 
 func newFixture(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fixture {
@@ -193,6 +195,9 @@ func (*fixture) OfferShards(context.Context, wire.Contact, *commitment.Index, []
 }
 
 func (f *fixture) OfferItems(ctx context.Context, peer wire.Contact, state *commitment.State, items []replication.Item) (replication.Result, error) {
+	if len(items) > 0 && f.uploadDelay > 0 {
+		timing.Sleep(ctx, f.uploadDelay)
+	}
 	result, err := f.deliverItems(ctx, peer, state, items)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

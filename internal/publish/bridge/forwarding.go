@@ -26,6 +26,8 @@ const (
 	maxForwardsPerPeer     = 16
 	// maxForwardCount bounds the requests to all forwarders.
 	maxForwardCount = 2048
+	// drainTimeFactor allows for transfers that get less than an equal share of the uplink.
+	drainTimeFactor = 2
 	// forwardScanInterval bounds the searches of a queue whose forwarders are all busy.
 	forwardScanInterval = 2 * tickInterval
 	// A request times out after hedging.computeDelay of the latest ones, within these limits. The lower allows
@@ -120,8 +122,9 @@ func (a *copyAttempt) selectQueue(now time.Time) (level priority, isDue bool) {
 }
 
 // replaceLateForwarders needs no evidence against a peer, because its replacement is an owner and adds no copy.
+// It does cost an upload, so the delay includes the time that the bridge's own uplink needs for the bytes in flight.
 func (s *scheduler) replaceLateForwarders(now time.Time) {
-	delay := s.hedging.computeDelay()
+	delay := s.hedging.computeDelay() + drainTimeFactor*s.admission.estimateDrainTime()
 	for active := range s.transfers {
 		if active.priority != priorityBackfill || now.Sub(active.startTime) < delay {
 			continue

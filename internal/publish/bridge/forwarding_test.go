@@ -89,6 +89,19 @@ func TestForwardingPlacesAllCopiesWhateverAThirdOfTheNodesDo(t *testing.T) {
 	}
 }
 
+func TestSlowUplinkMakesTheBridgeSendNoFurtherCopies(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const blockCount = 200
+		f := newFixture(t, 60, synthetic.Config{BlockCount: blockCount})
+		f.config.Forwards = true
+		f.uploadDelay = 10 * time.Second
+		f.publishRange(2 * time.Minute)
+		if expected := forwarderCount * blockCount; f.uploadedCount != expected {
+			t.Errorf("the bridge sent %d copies, expected %d", f.uploadedCount, expected)
+		}
+	})
+}
+
 func TestBridgeSendsAllCopiesIfNoNodeForwards(t *testing.T) {
 	for _, behavior := range []forwardingBehavior{forwardingUnsupported, forwardingStalled, forwardingRefused} {
 		runInBubble(t, func(t *testing.T) {
