@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
@@ -47,10 +46,14 @@ func (r *Repairer) updateConnectivity(now time.Time) Connectivity {
 	if previous.IsCutOff {
 		updated.IsCutOff = !placement.CanRegainQuorum(share.reachedCount, share.knownCount)
 	}
-	// Silent partners show a partition within seconds, long before the node count does. They cannot
-	// show its end, because a node that is cut off plans with other partners.
-	r.isMajoritySilent = (r.isMajoritySilent || r.areMostPartnersSilent(now)) && r.areMostProbesFailing(now)
-	updated.IsCutOff = updated.IsCutOff || r.isMajoritySilent
+	// Silent partners are the first sign of a partition, but too few for a verdict: a 30%
+	// outage silences most of 20 in 2% of the nodes. So they only make the node count its neighbors now.
+	wasMajoritySilent := r.isMajoritySilent
+	r.isMajoritySilent = r.areMostPartnersSilent(now)
+	isLossSuspected := updated.IsCutOff || r.isMajoritySilent && !wasMajoritySilent
+	if isLossSuspected && !previous.IsCutOff && !liveness.IsEndpointLate(r.Endpoint) {
+		r.probeNeighbors(now)
+	}
 	if updated.IsCutOff == previous.IsCutOff {
 		return updated
 	}
@@ -59,8 +62,6 @@ func (r *Repairer) updateConnectivity(now time.Time) Connectivity {
 		for _, known := range r.partners {
 			known.hasNewStatus = true // It may accept the records that it declined during the cut-off.
 		}
-	} else if !liveness.IsEndpointLate(r.Endpoint) {
-		r.probeNeighbors(now)
 	}
 	r.Logger.Info("the node's connectivity changed; while cut off it deletes nothing, and repairs only to 8 copies",
 		"is_cut_off", updated.IsCutOff, "reached_nodes", share.reachedCount, "known_nodes", share.knownCount)
@@ -72,7 +73,7 @@ func (r *Repairer) updateConnectivity(now time.Time) Connectivity {
 // budget. They are no partners, and an offer to each in turn would wait for its timeout.
 func (r *Repairer) probeNeighbors(now time.Time) {
 	for _, peer := range r.Table.CopyNeighborhood() {
-		if peer.IsUsable(now) && !peer.IsPartner {
+		if peer.IsUsable(now) && !peer.IsPartner && now.Sub(peer.LastSeen) >= liveness.SweepMinAge {
 			r.Prober.Schedule(peer.Contact)
 		}
 	}
@@ -105,26 +106,4 @@ func (r *Repairer) areMostPartnersSilent(now time.Time) bool {
 		}
 	}
 	return counts[placement.Suspected] > counts[placement.Live]
-}
-
-// areMostProbesFailing reports whether the suspected peers outnumber those that have answered since. It releases
-// the few nodes that lose most of their partners in a smaller outage, whose records need repair the most.
-func (r *Repairer) areMostProbesFailing(now time.Time) bool {
-	var failureTimes, answerTimes []time.Time
-	for peer := range r.Table.All() {
-		if peer.IsSurplus() {
-			continue
-		}
-		switch peer.GetLiveness(now) {
-		case placement.Live:
-			answerTimes = append(answerTimes, peer.LastSeen)
-		case placement.Suspected:
-			failureTimes = append(failureTimes, peer.DownSince)
-		}
-	}
-	if len(failureTimes) == 0 {
-		return false
-	}
-	slices.SortFunc(failureTimes, time.Time.Compare)
-	return len(failureTimes) > len(slices.DeleteFunc(answerTimes, failureTimes[len(failureTimes)/2].After))
 }

@@ -117,7 +117,7 @@ type Repairer struct {
 	// plannedRadius is the node's own radius in regions; plans omit its copies beyond that.
 	// Unlike handOffRadius, it changes only together with regions.
 	plannedRadius uint64
-	// isMajoritySilent is true from when most partners go silent until most probes succeed.
+	// isMajoritySilent is the latest result of areMostPartnersSilent.
 	isMajoritySilent bool
 }
 
