@@ -176,7 +176,7 @@ A variant with both collections had 0.25%. The periodic tasks already share one 
 | Rule | Attempt | Result |
 | --- | --- | --- |
 | An outage is noticed as fast as at 07c30b2 | 18 of 60 nodes with records stop, in virtual time, with 3 seeds. Counted: 210 pairs in which a live node still names a dead one | After 14 s: 71, 60, 73 before and 79, 63, 84 now. After 23 s: 11, 11, 7 and 20, 5, 27. None after 33 s in either. Slightly more pairs remain in the middle, and the end is the same, at a resolution of 9 s. Without records, 100 nodes take 423 to 442 s in both |
-| A ping without a token must be current | Pings of each second, released every 4 s | **F485:** all 100 counted, the last 300 s late, because each may lag 3 s behind the previous one. The partner's probe still fell due after 168 s. It takes an attacker on the path, and a deletion needs fresh proofs and heartbeats. Measuring the lag from the last Pong would close it |
+| A ping without a token must be current | Pings of each second, released every 4 s | **F485:** all 100 counted, the last 300 s late, because each may lag 3 s behind the previous one. The partner's probe still fell due after 168 s. It takes an attacker on the path, and a deletion needs fresh proofs and heartbeats. The lag is now [measured from the last Pong](failure-reports.md) |
 | The same | Replay, also from before a restart | The uptime must increase, and the session key is ephemeral. From reading and the existing test |
 | Padding pays for a probe | Repeated pings, a running probe, a stalled node, a status that is ahead | From reading: a probe never exceeds 8 pings, a ping back is not padded, and a status that is ahead still needs validation |
 | The median omits empty cells | A crowd in over half of the cells that are not empty | From reading: it then counts, so one cell suffices if no honest neighbor is left. Before, 5 of 8 cells did, which chosen IDs fill as easily |

@@ -76,10 +76,18 @@ func (h *handler) handlePing(request *transport.Request, ping *wire.Ping) {
 		request.RequireValidation() // Acting on the ping sends more than the amplification limit.
 		return
 	}
+	needsProbe = needsProbe && wire.CanRefer(request.From.Addr(), sender.Address)
+	if needsProbe {
+		h.prober.PrepareSession(sender)
+	}
 	pong := h.buildPong()
 	pong.SessionKey = h.endpoint.GetSessions().GetSessionKey(sender.PublicKey)
+	// Without a token, the ping pays for a report or for a probe, not for both.
+	if request.IsValidated || !needsProbe {
+		pong.Failures = h.prober.BuildFailureReport()
+	}
 	request.Reply(pong)
-	if needsProbe && wire.CanRefer(request.From.Addr(), sender.Address) {
+	if needsProbe {
 		h.prober.Schedule(sender)
 	}
 	source := sender

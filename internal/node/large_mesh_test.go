@@ -38,6 +38,9 @@ type largeMesh struct {
 
 	// While hasOutage is set, 30% of the peers are silent.
 	hasOutage atomic.Bool
+	// getFailureTime, if set, returns when a peer stops. Its neighbors then report it.
+	getFailureTime    func(wire.Contact) time.Time
+	answeredPingCount atomic.Int64
 
 	mutex     sync.Mutex
 	endpoints map[wire.Contact]*transport.Endpoint
@@ -110,14 +113,15 @@ func (m *largeMesh) listKnown(position, target uint64, count int) (known []wire.
 			members = m.listClosest(cell, count+1)
 		}
 		known = append(known, slices.DeleteFunc(members, func(member wire.Contact) bool {
-			return member.Position == position || member.Position>>suffixBits != cell>>suffixBits
+			isOutside := member.Position>>suffixBits != cell>>suffixBits
+			return member.Position == position || isOutside || m.getDowntime(member) >= reportDelay
 		})...)
 	}
 	return known[:count]
 }
 
 func (m *largeMesh) answerRequest(self wire.Contact, request *transport.Request) {
-	if m.hasOutage.Load() && self.Position%10 < 3 {
+	if m.hasOutage.Load() && self.Position%10 < 3 || m.getDowntime(self) > 0 {
 		return
 	}
 	status := wire.Status{
@@ -127,7 +131,10 @@ func (m *largeMesh) answerRequest(self wire.Contact, request *transport.Request)
 	}
 	switch message := request.Message.(type) {
 	case *wire.Ping:
-		request.Reply(&wire.Pong{Status: status})
+		m.answeredPingCount.Add(1)
+		request.Reply(m.buildPong(self, status))
+	case *wire.Get, *wire.GetHeaders, *wire.GetRecentHeaders, *wire.WatchSlot:
+		request.ReplyBusy() // Silence would cause probes.
 	case *wire.DialBack:
 		request.Reply(&wire.DialBackResult{IsReachable: true})
 	case *wire.FindNodes:

@@ -36,7 +36,8 @@ func TestOnlyAPingInThePeersSessionReplacesAProbe(t *testing.T) {
 		time.Sleep(time.Minute)
 		testmesh.RequireEqual(t, "probes after the introduction", countProbes(peer, 1, 1), 1)
 		testmesh.RequireEqual(t, "probes after a change", countProbes(peer, 2, 3), 0)
-		testmesh.RequireEqual(t, "probes after an overtaken ping", countProbes(peer, 3, 2), 1)
+		testmesh.RequireEqual(t, "probes after an overtaken ping", countProbes(peer, 3, 2), 0)
+		testmesh.RequireEqual(t, "probes after a change within one second", countProbes(peer, 3, 3), 1)
 		impostor := mesh.StartPeerAt(peer.Address.Addr(), testmesh.Script{})
 		testmesh.RequireEqual(t, "probes after a ping in another session", countProbes(impostor, 4, 9), 1)
 	})
@@ -70,5 +71,18 @@ func TestNodeWithoutPartnersNoticesThatNoPeerIsLeft(t *testing.T) {
 		testmesh.WaitUntil(t, 90*time.Second, "the node lists no peer", func() bool {
 			return testmesh.CountListings(nodes[:1], nodes[1].Contact) == 0
 		})
+	})
+}
+
+func TestPongNamesTheSessionOfThePingBack(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		asked, sessionKeys := mesh.StartNodes(2, nil)[0], make(chan [32]byte, liveness.MaxPingsPerProbe)
+		peer := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+			sessionKeys <- request.SessionKey
+		}})
+		var pong wire.Pong
+		ping := &wire.Ping{Sender: &peer.Contact, Status: wire.Status{Reachability: wire.ReachabilityConfirmed}}
+		testmesh.RequireNoError(t, peer.Endpoint.Exchange(t.Context(), asked.Contact, ping, &pong))
+		testmesh.RequireEqual(t, "session key", pong.SessionKey, <-sessionKeys)
 	})
 }

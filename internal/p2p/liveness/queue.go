@@ -25,6 +25,8 @@ const (
 	ClassAnnouncement
 	// ClassRefresh asks a live peer for its status.
 	ClassRefresh
+	// ClassSuspected is for a live peer that another has reported as failed, unless it is a partner.
+	ClassSuspected
 	classSweep
 	classCount
 )

@@ -7,6 +7,7 @@ package liveness
 
 import (
 	"iter"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,10 @@ import (
 
 // MaxLateness is how late a node may run a timer or read a datagram before it stops blaming silence on others.
 const MaxLateness = 100 * time.Millisecond
+
+// maxReportGap exceeds the time between the answers that a node with partners gets.
+// After it, no report may be arriving.
+const maxReportGap = 30 * time.Second
 
 // IsEndpointLate reports whether the node's own lack of CPU can explain a failed exchange of endpoint.
 func IsEndpointLate(endpoint interface{ GetLateness() time.Duration }) bool {
@@ -27,6 +32,10 @@ type Peer struct {
 	IsLive bool
 	// IsPartner marks a peer that shares records with this node.
 	IsPartner bool
+	// IsFar marks a peer that is neither a partner nor a neighbor.
+	IsFar bool
+	// IsReported is true if other peers would report the peer's failure, and IsSuspected once one has.
+	IsReported, IsSuspected bool
 	// LastProbeTime is when the latest probe was answered or failed, or a ping of the peer replaced one.
 	LastProbeTime time.Time
 	// DownSince is when a peer that is not live failed its first probe.
@@ -88,6 +97,8 @@ type Scheduler struct {
 	roundTrips     recentRoundTrips
 	lastAnswerTime time.Time
 	lateness       time.Duration
+	// partnerFailureTime is when a live partner last failed.
+	partnerFailureTime time.Time
 }
 
 // NewScheduler returns a scheduler with a full budget.
@@ -252,10 +263,28 @@ func (s *Scheduler) failProbe(failed *probe, now time.Time) {
 	if !s.table.RecordFailure(failed.contact, now) {
 		return
 	}
-	s.startSweep(peer, now)
-	// The sweep's pace protects live peers. While none answers, only the budget applies.
-	if now.Sub(s.lastAnswerTime) > MinProbeTimeout && !s.isLate() {
-		s.sweeper.addCredits(SweepFanout)
+	s.reactToFailure(peer, now)
+}
+
+// reactToFailure looks for further failures after that of a peer whose previous state is failed.
+// Where reports arrive, only a failure that none has predicted shows that the node has missed something.
+func (s *Scheduler) reactToFailure(failed Peer, now time.Time) {
+	silence := now.Sub(s.lastAnswerTime)
+	isIsolated := now.Sub(s.partnerFailureTime) >= SweepMinAge
+	if failed.IsPartner {
+		s.partnerFailureTime = now
+	}
+	switch isExpected := failed.IsReported && (failed.IsSuspected || failed.IsFar) && silence < maxReportGap; {
+	case isExpected && failed.IsPartner && isIsolated:
+		s.probePartners(s.sweeper.createSweep(failed, now), failed, SweepFanout)
+	case isExpected && failed.IsPartner:
+		s.probePartners(s.sweeper.createSweep(failed, now), failed, math.MaxInt)
+	case !isExpected:
+		s.startSweep(failed, now)
+		// The sweep's pace protects live peers. While none answers, only the budget applies.
+		if silence > MinProbeTimeout && !s.isLate() {
+			s.sweeper.addCredits(SweepFanout)
+		}
 	}
 }
 
@@ -264,17 +293,26 @@ func (s *Scheduler) failProbe(failed *probe, now time.Time) {
 func (s *Scheduler) startSweep(trigger Peer, now time.Time) {
 	fresh := s.sweeper.createSweep(trigger, now)
 	s.sweeper.extendSweep(fresh, trigger, now)
-	if !trigger.IsPartner {
-		return
+	if trigger.IsPartner {
+		s.probePartners(fresh, trigger, math.MaxInt)
 	}
+}
+
+// probePartners probes up to maxCount partners in scope besides trigger, oldest probe first.
+func (s *Scheduler) probePartners(scope *sweep, trigger Peer, maxCount int) {
 	class := ClassDown
-	if trigger.IsLive {
+	if scope.isOfLivePeers {
 		class = ClassLive
 	}
+	var partners []Peer
 	for peer := range s.table.WalkPeers() {
-		if peer.IsPartner && peer.Contact != trigger.Contact && fresh.includes(peer) {
-			s.EnqueueProbe(peer.Contact, class)
+		if peer.IsPartner && peer.Contact != trigger.Contact && scope.includes(peer) {
+			partners = append(partners, peer)
 		}
+	}
+	slices.SortStableFunc(partners, func(a, b Peer) int { return a.LastProbeTime.Compare(b.LastProbeTime) })
+	for _, partner := range partners[:min(len(partners), maxCount)] {
+		s.EnqueueProbe(partner.Contact, class)
 	}
 }
 

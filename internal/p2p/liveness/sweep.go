@@ -18,6 +18,8 @@ const (
 	SweepFanout = 6
 	// MaxSweepBacklog bounds the probes that a sweep has left.
 	MaxSweepBacklog = 8 * SweepFanout
+	// maxReportedSweepBacklog replaces it while reports arrive: one from each part of the neighborhood suffices.
+	maxReportedSweepBacklog = 2 * SweepFanout
 	// maxSweepCount bounds the sweeps that wait for newer ones to end.
 	maxSweepCount = 8
 	// One walk of the table selects sweepBatchSize peers in each order. A walk for each probe took 3% of a node's CPU.
@@ -42,7 +44,8 @@ type sweep struct {
 }
 
 func (s *sweep) includes(peer Peer) bool {
-	return peer.IsLive == s.isOfLivePeers && peer.LastProbeTime.Before(s.cutoff)
+	isLeftToReports := s.isOfLivePeers && peer.IsFar && peer.IsReported
+	return peer.IsLive == s.isOfLivePeers && peer.LastProbeTime.Before(s.cutoff) && !isLeftToReports
 }
 
 // findContact returns a peer that the sweep has yet to probe. It alternates
@@ -121,7 +124,11 @@ func (s *sweeper) extendSweep(fresh *sweep, trigger Peer, now time.Time) {
 		index = len(s.sweeps) - 1
 	}
 	extended := s.sweeps[index]
-	extended.remainingCount = min(extended.remainingCount+SweepFanout, MaxSweepBacklog)
+	maxBacklog := MaxSweepBacklog
+	if trigger.IsLive && trigger.IsReported {
+		maxBacklog = maxReportedSweepBacklog
+	}
+	extended.remainingCount = min(extended.remainingCount+SweepFanout, maxBacklog)
 	if !extended.isOfLivePeers {
 		s.sweeps = append(slices.Delete(s.sweeps, index, index+1), extended)
 		s.addCredits(SweepFanout)

@@ -22,6 +22,8 @@ const (
 	maxVoteAge = 15 * time.Minute
 	// The voters are asked again once the local count has changed by 1/recountDivisor.
 	recountDivisor = 8
+	// They are asked once that count has settled for voteSettleTime, because they notice the change at the same time.
+	voteSettleTime = 4 * time.Second
 	// A neighborhood is counted in 8 cells of 16 to 32 nodes.
 	localCellBits = 3
 	// Honest counts differ from their median by less than 1/countMarginDivisor, or 3 standard deviations.
@@ -57,32 +59,38 @@ func (t *Table) MeasureDensity(now time.Time) wire.Density {
 }
 
 func (t *Table) measureDensity(now time.Time) wire.Density {
-	var cellCounts [1 << localCellBits]int
+	var cellCounts, knownCounts [1 << localCellBits]int
 	largeHostPeerCount := 0
 	for _, peer := range t.getPrefixPeers(t.self, t.depth) {
+		cell := peer.Position << t.depth >> (64 - localCellBits)
 		switch {
-		case !peer.isCounted(now) || !peer.isStoring():
+		case peer.isSurplus || !peer.isStoring():
+		case !peer.IsUsable(now):
+			knownCounts[cell]++
 		case peer.isOnLargeHost: // The table may hold only the host's nearest nodes, which would look like a crowd.
 			largeHostPeerCount++
 		default:
-			cellCounts[peer.Position<<t.depth>>(64-localCellBits)]++
+			cellCounts[cell]++
+			knownCounts[cell]++
 		}
 	}
-	count := (sumWithoutCrowds(cellCounts[:]) + largeHostPeerCount + 1) << min(t.depth, maxMeshDepth)
+	slices.Sort(knownCounts[:])
+	cellSum := sumWithoutCrowds(cellCounts[:], getLowerMedian(knownCounts[:]))
+	count := (cellSum + largeHostPeerCount + 1) << min(t.depth, maxMeshDepth)
 	return wire.Density{Depth: uint8(t.localDepth), StoringNodeCount: uint32(count)}
 }
 
 // sumWithoutCrowds extrapolates the sum of Poisson counts from those that are
 // at most about 4 standard deviations above the median. It sorts cellCounts.
-// The median omits empty cells, so that the survivors of an outage of adjacent nodes are no crowd.
-func sumWithoutCrowds(cellCounts []int) int {
+// The median omits empty cells, and is at least minMedian, so that the survivors of an outage are no crowd.
+func sumWithoutCrowds(cellCounts []int, minMedian int) int {
 	const maxDeviationCount = 4
 	slices.Sort(cellCounts)
 	emptyCount, _ := slices.BinarySearch(cellCounts, 1)
 	if emptyCount == len(cellCounts) {
 		return 0
 	}
-	median, sum, includedCount := getLowerMedian(cellCounts[emptyCount:]), 0, 0
+	median, sum, includedCount := max(getLowerMedian(cellCounts[emptyCount:]), minMedian), 0, 0
 	for _, count := range cellCounts {
 		if excess := max(0, count-median); excess*excess <= maxDeviationCount*maxDeviationCount*(median+2) {
 			sum, includedCount = sum+count, includedCount+1
@@ -162,21 +170,29 @@ func (t *Table) UpdateDensity(targetCopies int, now time.Time) (staleVoters []wi
 	state.measured, state.measurementTime = local, now
 	state.coreLimit = placement.ComputeCoreRadius(targetCopies*3/2, t.combineCounts(local, voters))
 	state.maxOwnerCount = targetCopies * 5 / 2
-	previous := state.counted.StoringNodeCount
-	if local.Depth != state.counted.Depth || max(local.StoringNodeCount, previous)-min(local.StoringNodeCount, previous) > previous/recountDivisor {
+	if local.Depth != state.counted.Depth || !isCountSimilar(local, state.counted) {
 		state.counted, state.changeTime = local, now
 	}
 	for _, voter := range voters {
-		if t.localDepth > 0 && state.isVoteStale(voter.getContactTime(), now) {
+		if t.localDepth > 0 && state.isVoteStale(voter.Status.Density, voter.getContactTime(), now) {
 			staleVoters = append(staleVoters, voter.Contact)
 		}
 	}
 	return staleVoters
 }
 
-// isVoteStale reports whether a vote from voteTime must be renewed. The voters
-// may notice a change later than this node, so they are asked at growing intervals after it.
-func (s *densityState) isVoteStale(voteTime, now time.Time) bool {
+func isCountSimilar(density, reference wire.Density) bool {
+	count, referenceCount := density.StoringNodeCount, reference.StoringNodeCount
+	difference := max(count, referenceCount) - min(count, referenceCount)
+	return difference <= referenceCount/recountDivisor
+}
+
+// isVoteStale reports whether vote, from voteTime, must be renewed. A voter may notice
+// a change later than this node, so it is asked at growing intervals until it agrees.
+func (s *densityState) isVoteStale(vote wire.Density, voteTime, now time.Time) bool {
 	const minVoteInterval, growthFactor = 4 * time.Second, 3
+	if now.Sub(s.changeTime) < voteSettleTime || voteTime.After(s.changeTime) && isCountSimilar(vote, s.measured) {
+		return now.Sub(voteTime) >= maxVoteAge
+	}
 	return now.Sub(voteTime) >= min(max(growthFactor*voteTime.Sub(s.changeTime), minVoteInterval), maxVoteAge)
 }

@@ -14,7 +14,7 @@ func TestSumWithoutCrowds(t *testing.T) {
 		"crowd beside lost IDs":    {[]int{0, 0, 0, 0, 21, 21, 21, 500}, 72},
 		"crowd in a mesh of three": {[]int{0, 0, 0, 0, 0, 1, 2, 500}, 3},
 	} {
-		if sum := sumWithoutCrowds(testCase.cellCounts); sum != testCase.expected {
+		if sum := sumWithoutCrowds(testCase.cellCounts, 0); sum != testCase.expected {
 			t.Errorf("%s: the sum is %d, expected %d", name, sum, testCase.expected)
 		}
 	}

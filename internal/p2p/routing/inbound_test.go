@@ -36,3 +36,17 @@ func TestPingWithoutTokenCountsOnlyIfItIsCurrent(t *testing.T) {
 		}
 	}
 }
+
+func TestDelayOfPingsCannotAccumulate(t *testing.T) {
+	table, sender, sessionKey := NewTable(0, testLimits), newContactAt(1), [32]byte{1}
+	table.RecordAnswer(sender, wire.Status{Uptime: 100}, startTime)
+	table.recordPong(sender, sessionKey, time.Millisecond, time.Millisecond)
+	request := &transport.Request{From: sender.Address, SessionKey: sessionKey}
+	// The pings of each second are released every 4 s.
+	for index := 1; index <= 100; index++ {
+		status, now := wire.Status{Uptime: uint32(100 + index)}, startTime.Add(time.Duration(4*index)*time.Second)
+		if isCounted := table.recordPing(sender, request, status, now); isCounted != (index == 1) {
+			t.Fatalf("ping %d is %d s late, and counts: %t", index, 3*index, isCounted)
+		}
+	}
+}

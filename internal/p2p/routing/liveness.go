@@ -11,15 +11,19 @@ import (
 )
 
 const (
-	// The probe intervals add up to about 0.6 probes per second at 50,000 nodes without churn.
 	// Partners come first, because their failure is what starts repair.
 	partnerProbeInterval = time.Minute
 	// Partners tell each other of failures, so many of them share the work: each adds
 	// partnerProbeSpacing to the interval, and a partner gets a probe from somebody about that often.
 	partnerProbeSpacing     = 4 * time.Second
 	maxPartnerProbeInterval = 4 * time.Minute
-	neighborProbeInterval   = 15 * time.Minute
-	farProbeInterval        = time.Hour
+	// Neighbors share their work in the same way, through their failure reports.
+	neighborProbeInterval    = 15 * time.Minute
+	neighborProbeSpacing     = 20 * time.Second
+	maxNeighborProbeInterval = time.Hour
+	farProbeInterval         = time.Hour
+	// reportedFarProbeInterval applies while reports arrive. Gossip reaches each of 1,000 far peers sooner.
+	reportedFarProbeInterval = 2 * time.Hour
 	// A peer's own pings postpone its probe by up to maxPostponementFactor intervals.
 	// They do not show that it receives datagrams, or what the round trip is.
 	maxPostponementFactor = 2
@@ -58,6 +62,13 @@ func IsPlacementEqual(a, b wire.Status) bool {
 		a.CoreRadius == b.CoreRadius && a.RankLimit == b.RankLimit && a.IsUnreachable() == b.IsUnreachable()
 }
 
+// IsPlacementEqualExceptCore ignores the core radius, which follows every change of the node count.
+// A node announces it once it has settled.
+func IsPlacementEqualExceptCore(a, b wire.Status) bool {
+	a.CoreRadius = b.CoreRadius
+	return IsPlacementEqual(a, b)
+}
+
 // NeedsProbe reports whether an answer from contact would add, move, restore or remove an entry, or change placement.
 // claimed is the status that contact is said to have, or nil.
 func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.Time) bool {
@@ -84,6 +95,7 @@ func (t *Table) NeedsProbe(contact wire.Contact, claimed *wire.Status, now time.
 func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.link.observeContact(now)
 	status.NearRadius = t.clampNearRadius(contact.Position, status.NearRadius)
 	peer := t.findPeer(contact)
 	if t.isExcluded(contact, &status) {
@@ -96,7 +108,8 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 	}
 	if peer == nil {
 		if t.hasRoom(contact, now) {
-			t.insertPeer(&Peer{Contact: contact, Status: status, FirstSeen: now, LastSeen: now})
+			peer = &Peer{Contact: contact, Status: status, FirstSeen: now, LastSeen: now, answerUptime: status.Uptime}
+			t.insertPeer(peer)
 		}
 		return
 	}
@@ -114,6 +127,9 @@ func (t *Table) RecordAnswer(contact wire.Contact, status wire.Status, now time.
 	} else if !IsPlacementEqual(status, peer.Status) {
 		t.noteChange(peer)
 	}
+	peer.refuteSuspicion(now)
+	peer.isReportable = false
+	peer.answerUptime = status.Uptime
 	peer.Contact, peer.Status, peer.LastSeen = contact, status, now
 	peer.DownSince, peer.LastFailure, peer.IsUnconfirmed = time.Time{}, time.Time{}, false
 }
@@ -145,6 +161,8 @@ func (t *Table) RecordFailure(contact wire.Contact, now time.Time) (wasLive bool
 		t.updateNeighborhood(peer)
 	}
 	peer.LastFailure, peer.IsUnconfirmed = now, false
+	peer.reporter = nil
+	t.link.observeFailure(peer, now)
 	if peer.GetLiveness(now) != previous {
 		t.noteChange(peer)
 	}
@@ -209,7 +227,7 @@ func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
 	t.reportingPartnerCount = 0
 	for _, peer := range t.peers {
 		peer.IsPartner = isPartner(peer.Contact)
-		if peer.IsPartner && peer.Status.Reachability != wire.ReachabilityUnreported {
+		if peer.IsPartner && peer.sendsReports() {
 			t.reportingPartnerCount++
 		}
 	}
@@ -219,8 +237,10 @@ func (t *Table) SetPartners(isPartner func(wire.Contact) bool) {
 // partitioned, they include a peer that is down, so that each call tests whether that has ended.
 func (t *Table) ListDueProbes(now time.Time) []wire.Contact {
 	sample := t.selectPartitionSample()
-	// Most peers are far, and are not due by a wide margin.
-	farCutoff := now.Add(-farProbeInterval / 2)
+	// Most peers are far, and are not due before the shortest of their intervals.
+	t.mutex.RLock()
+	farCutoff := now.Add(-t.getFarInterval() * 3 / 4)
+	t.mutex.RUnlock()
 	return t.ListContacts(func(peer *Peer) bool {
 		if peer.DownSince.IsZero() && !t.affectsPlacement(peer) && peer.LastSeen.After(farCutoff) {
 			return false
@@ -266,8 +286,15 @@ func (t *Table) ListContacts(matches func(*Peer) bool) []wire.Contact {
 	return contacts
 }
 
+func (t *Table) getFarInterval() time.Duration {
+	if t.reports.isActive {
+		return reportedFarProbeInterval
+	}
+	return farProbeInterval
+}
+
 func (t *Table) getProbeTime(peer *Peer) time.Time {
-	interval := farProbeInterval
+	interval := t.getFarInterval()
 	switch downtime := peer.LastFailure.Sub(peer.DownSince); {
 	case !peer.DownSince.IsZero() && peer.IsPartner:
 		interval = min(max(downtime/2, minRetryInterval), maxRetryInterval)
@@ -281,8 +308,11 @@ func (t *Table) getProbeTime(peer *Peer) time.Time {
 		interval = minRetryInterval
 	case peer.IsPartner:
 		interval = t.getPartnerInterval()
-	case t.isNeighbor(peer.Position):
+	case t.isNeighbor(peer.Position) && !t.reports.isActive:
 		interval = neighborProbeInterval
+	case t.isNeighbor(peer.Position):
+		interval = time.Duration(t.reports.neighborCount) * neighborProbeSpacing
+		interval = min(max(interval, neighborProbeInterval), maxNeighborProbeInterval)
 	}
 	// Peers that were admitted together must not fall due together, so each
 	// interval is scaled by a fixed factor between 0.75 and 1.25.

@@ -13,10 +13,12 @@ type livenessView struct {
 	*Table
 }
 
-func convertPeer(peer *Peer) liveness.Peer {
+// convertPeer requires t.mutex.
+func (t *Table) convertPeer(peer *Peer) liveness.Peer {
 	converted := liveness.Peer{
 		Contact: peer.Contact, IsLive: peer.DownSince.IsZero(), IsPartner: peer.IsPartner,
 		LastProbeTime: peer.LastFailure, DownSince: peer.DownSince, RoundTrip: peer.RoundTrip,
+		IsSuspected: peer.reporter != nil, IsReported: t.reports.isActive, IsFar: !t.affectsPlacement(peer),
 	}
 	if converted.IsLive {
 		converted.LastProbeTime = peer.getContactTime()
@@ -25,8 +27,10 @@ func convertPeer(peer *Peer) liveness.Peer {
 }
 
 func (v livenessView) GetPeer(contact wire.Contact) (liveness.Peer, bool) {
-	if peer, isKnown := v.Table.GetPeer(contact); isKnown && peer.Address == contact.Address {
-		return convertPeer(&peer), true
+	v.mutex.RLock()
+	defer v.mutex.RUnlock()
+	if peer := v.findPeer(contact); peer != nil && peer.Address == contact.Address {
+		return v.convertPeer(peer), true
 	}
 	return liveness.Peer{}, false
 }
@@ -34,7 +38,7 @@ func (v livenessView) GetPeer(contact wire.Contact) (liveness.Peer, bool) {
 func (v livenessView) WalkPeers() iter.Seq[liveness.Peer] {
 	return func(yield func(liveness.Peer) bool) {
 		for peer := range v.WalkClosest(v.self) {
-			if !yield(convertPeer(peer)) {
+			if !yield(v.convertPeer(peer)) {
 				return
 			}
 		}

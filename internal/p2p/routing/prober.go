@@ -16,7 +16,7 @@ import (
 // probe of its source. Such a ping needs no validation, which would be a third exchange for each pair of nodes.
 const IntroductionReplyLimit = (liveness.MaxPingsPerProbe + 1) * maxPingSize
 
-// maxPingSize bounds the datagram of a ping without padding, and that of its Pong.
+// maxPingSize bounds the datagram of a ping without padding or a failure report, and that of such a Pong.
 const maxPingSize = 280
 
 // Identity tells a Prober about the local node.
@@ -44,6 +44,8 @@ type Prober struct {
 	replies   []*pingReply
 	waiters   map[wire.Contact][]chan<- bool
 	verifier  verifier
+	// referralCount is the number of calls of ObserveReferral.
+	referralCount int
 
 	// Only the goroutine of runLoop uses the rest.
 	calls map[wire.Contact][]*transport.Call
@@ -156,6 +158,11 @@ func (p *Prober) ObserveReferral() {
 	if p.scheduler.RecordReferral() {
 		p.wakeLoop()
 	}
+	if p.referralCount++; p.referralCount%referralsPerBucketProbe == 0 && !liveness.IsEndpointLate(p.endpoint) {
+		for _, contact := range p.table.sampleOutdatedBucket(time.Now()) {
+			p.enqueueProbe(contact, liveness.ClassLive)
+		}
+	}
 }
 
 func (p *Prober) enqueueProbes(contacts []wire.Contact, class liveness.Class) {
@@ -243,7 +250,11 @@ func (p *Prober) buildPing(contact wire.Contact, status wire.Status, now time.Ti
 		return p.endpoint, new(wire.Ping)
 	}
 	self := p.identity.GetContact()
-	return p.endpoint, &wire.Ping{Sender: &self, Status: status, Suspect: p.suspects.drawSuspect(now)}
+	ping := &wire.Ping{Sender: &self, Status: status, Suspect: p.suspects.drawSuspect(now)}
+	if peer.Contact == contact && peer.DownSince.IsZero() && peer.reporter == nil {
+		ping.Failures = p.BuildFailureReport()
+	}
+	return p.endpoint, ping
 }
 
 // getReplyLimit returns the reply size for which the next ping of contact is padded. A ping back is never padded.
@@ -294,7 +305,8 @@ func (p *Prober) applyReply(reply *pingReply) {
 		reply.pong.Status = known.Status // This reply may have been overtaken by a newer one.
 	}
 	// A ping may have overtaken it too. Only another probe tells which status is newer.
-	isBesidePing := known.lastPingTime.After(reply.sendTime) && !IsPlacementEqual(known.Status, reply.pong.Status)
+	isBesidePing := known.lastPingTime.After(reply.sendTime) &&
+		!IsPlacementEqualExceptCore(known.Status, reply.pong.Status)
 	isNegated := reply.pong.Status.ContradictsKey(contact)
 	p.mutex.Lock()
 	p.scheduler.RecordAnswer(contact, roundTrip, now)
@@ -302,6 +314,7 @@ func (p *Prober) applyReply(reply *pingReply) {
 	if !mayBeRelayed && !isNegated {
 		p.table.RecordAnswer(contact, reply.pong.Status, now)
 		p.table.recordPong(contact, reply.pong.SessionKey, roundTrip, lastRoundTrip)
+		p.followFailureReport(contact, reply.pong.Failures, true, now)
 	}
 	p.notifyWaiters(contact, !mayBeRelayed && !isNegated)
 	p.mutex.Unlock()
@@ -321,7 +334,8 @@ func (p *Prober) applyReply(reply *pingReply) {
 	}
 	// A contact gets no other probe during one, so the peer may have missed an announcement.
 	if current := p.identity.GetStatus(); current.Version != reply.sentStatus.Version && current.Version != reply.pong.Status.Version ||
-		!IsPlacementEqual(current, reply.sentStatus) && (known.IsPartner || p.table.IsNeighbor(contact.Position)) {
+		!IsPlacementEqualExceptCore(current, reply.sentStatus) &&
+			(known.IsPartner || p.table.IsNeighbor(contact.Position)) {
 		p.Refresh(contact)
 	}
 }
@@ -334,6 +348,9 @@ func (p *Prober) applyTimeout(contact wire.Contact) {
 	isFirstFailure := peer.Contact == contact && peer.LastFailure.Equal(peer.DownSince)
 	if peer.IsPartner && isFirstFailure && !liveness.IsEndpointLate(p.endpoint) {
 		p.suspects.addSuspect(contact.Position, time.Now())
+	}
+	if isFirstFailure && !liveness.IsEndpointLate(p.endpoint) {
+		p.Schedule(p.table.selectReporters(contact.Position, time.Now())...)
 	}
 	if moved, hasMoved := p.moves[contact]; hasMoved {
 		delete(p.moves, contact)

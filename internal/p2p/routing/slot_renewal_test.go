@@ -14,7 +14,7 @@ func TestSlotReferralsRenewFewPeersAndNameFreshOnes(t *testing.T) {
 	const duration, count, maxRenewalRate = time.Hour, 4, 0.25
 	table := buildLargeTable(rand.New(rand.NewPCG(1, 1)))
 	for _, peer := range table.peers {
-		peer.Status.Uptime = uint32(duration.Seconds())
+		peer.answerUptime = uint32(duration.Seconds())
 		peer.minRoundTrip.value = time.Duration(1+peer.Position%3) * 80 * time.Millisecond
 	}
 	var renewalCount, namedCount, staleCount int

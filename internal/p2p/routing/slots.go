@@ -13,10 +13,11 @@ import (
 const (
 	// Peers whose round trips differ by less than roundTripJitter take turns in referrals.
 	roundTripJitter = NearMargin / 2
-	// A slot's status is not announced, so a referrer renews it once it is as old as
+	// A slot's status is not announced, so a referrer renews it once it is slotStatusAgeFactor times as old as
 	// the peer was at the time, within these bounds. A new node has yet to learn its uplink's rate.
-	minSlotStatusAge = time.Minute
-	maxSlotStatusAge = 10 * time.Minute
+	slotStatusAgeFactor = 4
+	minSlotStatusAge    = time.Minute
+	maxSlotStatusAge    = 40 * time.Minute
 	// A syncing peer is ready within syncingStatusAge, unless a whole mesh starts.
 	syncingStatusAge = 10 * time.Second
 	// freshPeerFactor times the peers of one referral are kept fresh, and take turns.
@@ -42,7 +43,7 @@ func (p *Peer) mayKeepSlot() bool {
 
 // isSlotStatusStale ignores the peer's own pings, with which it could keep itself first in referrals.
 func (p *Peer) isSlotStatusStale(now time.Time) bool {
-	maxAge := min(max(time.Duration(p.Status.Uptime)*time.Second, minSlotStatusAge), maxSlotStatusAge)
+	maxAge := min(max(slotStatusAgeFactor*time.Duration(p.answerUptime)*time.Second, minSlotStatusAge), maxSlotStatusAge)
 	if p.Status.Flags.Has(wire.FlagSyncing) {
 		maxAge = syncingStatusAge
 	}
@@ -75,7 +76,7 @@ func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Cont
 }
 
 // SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber
-// on, nearest first, and among equals those with a fresh status.
+// on, nearest first, and among equals those with a fresh status and a report from after an outage.
 // It also returns the peers whose status should be renewed.
 func (t *Table) SelectSlotPeers(
 	slot int, firstNumber uint64, count int, now time.Time,
@@ -93,6 +94,9 @@ func (t *Table) SelectSlotPeers(
 			added := rankedPeer{peer, cmp.Or(peer.minRoundTrip.value, time.Hour) + rand.N(roundTripJitter)}
 			if peer.isSlotStatusStale(now) {
 				added.rank += roundTripJitter
+			}
+			if peer.getEvidenceTime().Before(t.reports.outageTime) {
+				added.rank += roundTripJitter / 2
 			}
 			ranked = append(ranked, added)
 		}

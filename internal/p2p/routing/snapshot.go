@@ -60,6 +60,7 @@ func (t *Table) RestorePeers(saved []SavedPeer, now time.Time) {
 		}
 		if entry.Status != nil {
 			peer.Status = *entry.Status
+			peer.answerUptime = entry.Status.Uptime
 		} else {
 			peer.Status.Radius, peer.DownSince, peer.LastFailure = placement.MaxRadius, now, now
 		}
@@ -81,6 +82,7 @@ func (t *Table) suspectUnconfirmed(now time.Time) (contacts []wire.Contact) {
 		}
 	}
 	t.markSurplus()
+	t.updateReportState()
 	return contacts
 }
 

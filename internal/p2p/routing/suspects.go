@@ -75,12 +75,14 @@ func (t *Table) getPartnerInterval() time.Duration {
 	return min(max(interval, partnerProbeInterval), maxPartnerProbeInterval)
 }
 
-// findSuspect returns the live partner at position, unless it has answered within suspectLifetime.
-func (t *Table) findSuspect(position uint64, now time.Time) (suspect wire.Contact, isFound bool) {
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
+// markSuspect returns the live partner at position, which sender has named,
+// unless it has answered within suspectLifetime.
+func (t *Table) markSuspect(sender wire.Contact, position uint64, now time.Time) (suspect wire.Contact, isFound bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, peer := range t.getPrefixPeers(position, 64) {
 		if peer.IsPartner && peer.DownSince.IsZero() && now.Sub(peer.LastSeen) >= suspectLifetime {
+			peer.reporter = t.findPeer(sender)
 			return peer.Contact, true
 		}
 	}

@@ -46,6 +46,14 @@ type Peer struct {
 	// lastPingTime is that of the latest ping in the session with sessionKey, which the peer's latest Pong has named.
 	lastPingTime time.Time
 	sessionKey   [32]byte
+	// answerUptime is the peer's uptime at LastSeen.
+	answerUptime uint32
+	// omissionTime is that of the latest answer in which a neighbor of the peer did not report it as failed.
+	omissionTime time.Time
+	// reporter has reported the peer as failed, and the resulting probe has not ended.
+	reporter *Peer
+	// The peer's own reports are ignored until penaltyEndTime.
+	penaltyEndTime time.Time
 	// DownSince and LastFailure are the first and the latest failed probe since
 	// LastSeen. They are zero for a live peer.
 	DownSince, LastFailure time.Time
@@ -57,6 +65,8 @@ type Peer struct {
 	IsPartner bool
 	// IsUnconfirmed marks an entry of the previous run, until a probe of it ends.
 	IsUnconfirmed bool
+	// isReportable marks a peer that is down, and has failed a probe while the node's own link was up.
+	isReportable bool
 	// isSurplus marks a peer beyond the weight of its address or subnet. It can own records, but is neither counted nor sampled.
 	isSurplus bool
 	// isReplaced marks a surplus peer at whose address and port a newer key has answered.
@@ -92,6 +102,8 @@ type Table struct {
 	// localDepth is the depth that the nearby IDs suggest, and depth is that within the voters' limit.
 	localDepth, depth       int
 	density                 densityState
+	reports                 reportState
+	link                    linkEvidence
 	generation, changeCount uint64
 	// dropped are the latest peers that were removed for their downtime, oldest first.
 	dropped []wire.Contact
@@ -253,6 +265,7 @@ func (t *Table) updateNeighborhood(changed *Peer) {
 	}
 	t.updateDepth()
 	t.markSurplus()
+	t.updateReportState()
 }
 
 func (t *Table) updateDepth() {
@@ -260,6 +273,7 @@ func (t *Table) updateDepth() {
 		t.depth = depth
 		t.generation++
 		t.markSurplus()
+		t.updateReportState()
 	}
 }
 
