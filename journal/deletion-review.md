@@ -7,7 +7,7 @@ A model that wrote none of the code tried to break [the deletion rule](mass-fail
 | Fault | State |
 | --- | --- |
 | [F340](bugs/f340-no-stated-size.md): without a stated size, a bridge, an audit and a refresh took the smaller side of a long partition for the mesh | Fixed |
-| [F341](bugs/f341-old-stored-size.md): so does a bridge whose stored size is from a much smaller mesh | Open |
+| [F341](bugs/f341-old-stored-size.md): so does a bridge whose stored size is from a much smaller mesh | Fixed |
 | [F342](bugs/f342-isolation-without-partners.md): a node without partners did not notice its isolation | Fixed |
 
 ## Deletion

@@ -15,3 +15,5 @@
 **Audits.** If a quarter of the polled nodes have been cut off, an audit, a refresh and the monitor count only nodes that have run as long as one of those. After a healing the other side's nodes have, and newcomers have not.
 The cost is a false `cut_off` while churn has left between 25% and 60% of a mesh that was wholly cut off; a lower `--expected-nodes` ends it. One node that lies about its uptime, or a side of over three quarters new nodes, restores the old behavior.
 Tests: `TestNewNodesGiveSmallerSideNoQuorumForDeletion`, `TestNewNodesGiveSmallerSideNoQuorumUntilItHeals`.
+
+**Starting bridges** now [follow that rule too](../starting-in-a-partition.md), and their test passes. That entry also shows why the rest cannot be closed.

@@ -2,6 +2,7 @@ package population
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -44,26 +45,34 @@ func (p Poll) MatchesStatedSize(size network.MeshSize) bool {
 }
 
 // ReachesSizeWithoutNewcomers is MatchesStatedSize, except that new nodes cannot give a quorum to the smaller
-// side of a partition. If many nodes have been cut off, it counts only those, and the nodes that have run as
-// long as one of them.
+// side of a partition.
 func (p Poll) ReachesSizeWithoutNewcomers(size network.MeshSize) bool {
-	var cutOffUptimes []uint32
+	return p.MatchesStatedSize(size) && placement.HasQuorum(p.CountWithoutNewcomers(math.MaxInt64), size.NodeCount)
+}
+
+// CountWithoutNewcomers is CountReached, unless many nodes have been cut off within the latest duration. It then counts
+// only those, and the nodes that have run as long as one of them and long enough to notice a partition.
+func (p Poll) CountWithoutNewcomers(duration time.Duration) int {
+	isAffected := func(status *wire.Status) bool {
+		return isMinority(status) || status.CutOffUptime > 0 && getConnectedTime(status) <= duration
+	}
+	var affectedUptimes []uint32
 	for index := range p.answers {
-		if status := &p.answers[index]; hasBeenCutOff(status) {
-			cutOffUptimes = append(cutOffUptimes, status.Uptime)
+		if status := &p.answers[index]; isAffected(status) {
+			affectedUptimes = append(affectedUptimes, status.Uptime)
 		}
 	}
-	if len(cutOffUptimes) == 0 || len(cutOffUptimes)*cutOffDivisor < len(p.answers) {
-		return p.MatchesStatedSize(size)
+	if len(affectedUptimes) == 0 || len(affectedUptimes)*cutOffDivisor < len(p.answers) {
+		return p.CountReached()
 	}
-	shortestUptime, earlierCount := slices.Min(cutOffUptimes), 0
-	for _, status := range p.answers {
-		if int64(status.Uptime)+startSpreadSeconds >= int64(shortestUptime) {
+	minUptime := max(int64(slices.Min(affectedUptimes))-startSpreadSeconds, int64(DetectionPeriod/time.Second))
+	earlierCount := 0
+	for index := range p.answers {
+		if status := &p.answers[index]; isAffected(status) || int64(status.Uptime) >= minUptime {
 			earlierCount++
 		}
 	}
-	return p.MatchesStatedSize(size) &&
-		placement.HasQuorum(p.CountReached()*earlierCount/len(p.answers), size.NodeCount)
+	return p.CountReached() * earlierCount / len(p.answers)
 }
 
 // HasQuorum reports whether the observer is on the larger side of any partition of knownCount nodes.
@@ -103,9 +112,13 @@ func hasBeenCutOff(status *wire.Status) bool { return isMinority(status) || stat
 // the latest duration. Those have then followed the mesh through any change of its size.
 func (p Poll) HasStayedConnected(duration time.Duration) bool {
 	return p.isMajority(func(status *wire.Status) bool {
-		connectedTime := time.Duration(int64(status.Uptime)-int64(status.CutOffUptime)) * time.Second
-		return !isMinority(status) && connectedTime > duration
+		return !isMinority(status) && getConnectedTime(status) > duration
 	})
+}
+
+// getConnectedTime returns the time since the node's start or the end of its latest cut-off.
+func getConnectedTime(status *wire.Status) time.Duration {
+	return time.Duration(int64(status.Uptime)-int64(status.CutOffUptime)) * time.Second
 }
 
 func isMinority(status *wire.Status) bool {

@@ -13,7 +13,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/placement"
-	"github.com/nuvola-mesh/nuvola/internal/testutil/knownissue"
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
@@ -419,12 +418,9 @@ func TestBridgeThatStartsBesideNewNodesOnSmallerSideSavesNothing(t *testing.T) {
 			}
 		})
 		_, waitForResult := f.startBridge(5 * time.Minute)
-		err := waitForResult()
-		knownissue.ExpectFailure(t, "F236", func(t testing.TB) {
-			if err == nil {
-				t.Error("the bridge saved the range")
-			}
-		})
+		if waitForResult() == nil {
+			t.Error("the bridge saved the range")
+		}
 	})
 }
 
@@ -444,12 +440,9 @@ func TestBridgeWithOldDiskOnSmallerSideSavesNothing(t *testing.T) {
 			clear(node.held)
 		})
 		_, waitForResult := f.startBridge(5 * time.Minute)
-		err := waitForResult()
-		knownissue.ExpectFailure(t, "F341", func(t testing.TB) {
-			if err == nil {
-				t.Error("the bridge saved the range")
-			}
-		})
+		if waitForResult() == nil {
+			t.Error("the bridge saved the range")
+		}
 	})
 }
 

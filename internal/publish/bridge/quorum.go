@@ -40,7 +40,7 @@ type meshSize struct {
 	keyCount int
 	// validTime is when knownCount was last the size of the mesh, or zero if the bridge has not seen that itself.
 	validTime time.Time
-	// fileSize is that of the network file, for a bridge that has no other.
+	// fileSize is that of the network file. It binds a starting bridge unless the nodes show that knownCount is current.
 	fileSize network.MeshSize
 	// firstPollTime is when a node first answered.
 	firstPollTime time.Time
@@ -89,9 +89,28 @@ func (s *meshSize) subtractDrained(poll population.Poll) {
 	}
 }
 
-// mayStartInMinority reports whether the crawls since the start fall short of a size that knownCount does not cover.
-// The nodes decide whether the mesh has shrunk, because the file may be old, and one address can add any number of keys.
+// mayStartInMinority reports whether the crawls since the start may show only the smaller side of a partition.
+// See journal/starting-in-a-partition.md.
 func (s *meshSize) mayStartInMinority(poll population.Poll, now time.Time) bool {
+	if !s.overrideEnd.IsZero() {
+		return false
+	}
+	// While the bridge was stopped, the mesh may have grown to the file's size and then split.
+	downtime, expectedCount := now.Sub(s.validTime), 0
+	if downtime > placement.PartitionWindow && !poll.HasStayedConnected(downtime) {
+		expectedCount = s.fileSize.NodeCount
+	}
+	if !placement.HasQuorum(poll.CountReached(), expectedCount) {
+		return true
+	}
+	if !s.countsKeys {
+		expectedCount = max(expectedCount, s.knownCount)
+	}
+	earlierCount := poll.CountWithoutNewcomers(downtime)
+	if earlierCount < poll.CountReached() && earlierCount*100 <= expectedCount*maxMinorityPercent {
+		return true
+	}
+	// The nodes decide whether keys are missing, because one address can add any number of them.
 	isReached := poll.ReachesSize(network.MeshSize{KeyCount: s.keyCount})
 	if s.knownCount == 0 {
 		isReached = poll.MatchesStatedSize(s.fileSize)
@@ -129,7 +148,7 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		s.firstPollTime = cmp.Or(s.firstPollTime, now)
 	}
 	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
-		knownCount := cmp.Or(s.knownCount, s.fileSize.NodeCount, reachedCount)
+		knownCount := cmp.Or(max(s.knownCount, s.fileSize.NodeCount), reachedCount)
 		return quorumRule{knownCount: knownCount, isSizeUnknown: true}
 	}
 	if s.peak == nil {
