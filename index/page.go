@@ -26,7 +26,7 @@ type Page struct {
 	trie *trieNode
 }
 
-// Encode returns the version, the root and the prefix, each of the two after its length (2 bytes), and the partial trie.
+// Encode returns the version, the root and the prefix, each after its length (2 bytes), and the partial trie.
 func (p *Page) Encode() []byte {
 	builder := cryptobyte.NewBuilder([]byte{pageVersion})
 	for _, field := range [][]byte{p.Root.Encode(), p.Prefix.Encode()} {

@@ -63,6 +63,14 @@ func DecodePrefix(encoded []byte) (Prefix, error) {
 	return Prefix{}, fmt.Errorf("%.32x is not a prefix of at most %d bits", encoded, maxPrefixLength)
 }
 
+// Extend returns the longest prefix that starts with p, and continues with the bits of entry.
+func (p Prefix) Extend(entry Entry) Prefix {
+	for p.length < maxPrefixLength {
+		p = p.appendBit(entry.getBit(p.length))
+	}
+	return p
+}
+
 // startsWith reports whether the subtree of p is within that of ancestor, or equals it.
 func (p Prefix) startsWith(ancestor Prefix) bool {
 	return ancestor.length <= p.length && ancestor.compareEntry(p.bits) == 0

@@ -106,7 +106,8 @@ func (n *trieNode) pruneToWeight(prefix Prefix, maxWeight int) *trieNode {
 // No honest node sends a proof that fails. Errors match ErrInvalidProof.
 func CheckStoredBucket(root *commitment.RunRoot, request BucketRequest, proof []byte) (StoredBucket, error) {
 	if len(proof) > MaxStoredProofSize {
-		return StoredBucket{}, fmt.Errorf("%w: size is %d, limit is %d", ErrInvalidProof, len(proof), MaxStoredProofSize)
+		return StoredBucket{}, fmt.Errorf("%w: size is %d, limit is %d",
+			ErrInvalidProof, len(proof), MaxStoredProofSize)
 	}
 	trie, err := parseTrie(root, proof)
 	if err == nil {

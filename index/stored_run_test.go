@@ -88,7 +88,8 @@ func TestStoredRunHasAllPositionsOfEachFingerprint(t *testing.T) {
 			t.Fatalf("fingerprint %x has %d positions, expected %d", fingerprint, len(actual), len(expected))
 		}
 		if requestCount > 2+len(expected)/100 || byteCount > 2000*requestCount {
-			t.Errorf("%d positions of %x took %d requests and %d bytes", len(expected), fingerprint, requestCount, byteCount)
+			t.Errorf("%d positions of %x took %d requests and %d bytes",
+				len(expected), fingerprint, requestCount, byteCount)
 		}
 	}
 }
@@ -112,7 +113,8 @@ func TestEveryChangeOfAStoredProofIsRejected(t *testing.T) {
 			changed := slices.Clone(proof)
 			changed[offset] ^= 1 << (offset % 8)
 			for _, invalid := range [][]byte{changed, proof[:offset]} {
-				if _, err := index.CheckStoredBucket(run.Root, request, invalid); !errors.Is(err, index.ErrInvalidProof) {
+				_, err := index.CheckStoredBucket(run.Root, request, invalid)
+				if !errors.Is(err, index.ErrInvalidProof) {
 					t.Fatalf("change at offset %d of the proof of %x: error is %v", offset, fingerprint, err)
 				}
 			}

@@ -220,7 +220,8 @@ func (n *outlineNode) extractPage(sorted io.ReaderAt, prefix, pagePrefix Prefix)
 	default:
 		node = &trieNode{kind: kindBranch, children: make([]*trieNode, 2)}
 		for bit, child := range n.children {
-			if node.children[bit], err = child.extractPage(sorted, prefix.appendBit(byte(bit)), pagePrefix); err != nil {
+			node.children[bit], err = child.extractPage(sorted, prefix.appendBit(byte(bit)), pagePrefix)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -74,7 +74,8 @@ func generateStoredVectors(t *testing.T, run indextest.StoredRun) map[string]sto
 	addVector("continuation in the same page", inSamePage, run.ProveBucket(t, inSamePage), true)
 	busy := index.NewBucketRequest(run.Root, busyFingerprint)
 	remaining := addFirstVector("address of several pages", busyFingerprint).Remaining
-	inOtherPage := remaining[slices.IndexFunc(remaining, func(r index.BucketRequest) bool { return r.Page != busy.Page })]
+	isInOtherPage := func(request index.BucketRequest) bool { return request.Page != busy.Page }
+	inOtherPage := remaining[slices.IndexFunc(remaining, isInOtherPage)]
 	addVector("continuation in another page", inOtherPage, run.ProveBucket(t, inOtherPage), true)
 	addVector("page that is withheld", inOtherPage, run.ProveBucket(t, busy), false)
 	longest := index.NewBucketRequest(run.Root, index.Fingerprint{0x40})

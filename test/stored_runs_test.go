@@ -75,7 +75,8 @@ func TestStoredRunEqualsAScanAndIsRebuiltAfterItsLoss(t *testing.T) {
 	for hash, position := range scan.Hashes {
 		expected[index.ComputeFingerprint(hash[:])] = []index.Position{position}
 	}
-	if entryCount := len(slices.Concat(slices.Collect(maps.Values(expected))...)); root.EntryCount != uint64(entryCount) {
+	entryCount := len(slices.Concat(slices.Collect(maps.Values(expected))...))
+	if root.EntryCount != uint64(entryCount) {
 		t.Errorf("the run has %d entries, expected %d", root.EntryCount, entryCount)
 	}
 	for fingerprint, positions := range expected {

@@ -42,7 +42,9 @@ type catalog struct {
 func (c *catalog) applyPolicy(policy commitment.Policy) {
 	if c.generation != policy.GetGeneration() {
 		c.generation = policy.GetGeneration()
-		maps.DeleteFunc(c.runs, func(_ index.RunID, run *savedRun) bool { return policy.VerifyRunRoot(run.root) != nil })
+		maps.DeleteFunc(c.runs, func(_ index.RunID, run *savedRun) bool {
+			return policy.VerifyRunRoot(run.root) != nil
+		})
 		c.recordChange()
 	}
 }

@@ -26,7 +26,9 @@ import (
 var busyFingerprint = index.ComputeFingerprint(indextest.CollidingAddresses[0][:])
 
 // buildRun returns a run with randomCount entries besides those of busyFingerprint.
-func buildRun(t *testing.T, signers *commitmenttest.Signers, level uint8, first uint64, randomCount int) indextest.StoredRun {
+func buildRun(
+	t *testing.T, signers *commitmenttest.Signers, level uint8, first uint64, randomCount int,
+) indextest.StoredRun {
 	var entries []index.Entry
 	for offset := range uint64(1) << level {
 		entries = append(entries, index.NewEntry(busyFingerprint, index.Position{BlockNumber: first + offset}))
@@ -105,7 +107,8 @@ func TestPagesAreServedAndRepaired(t *testing.T) {
 			get.ReferralCount = 1
 			var reply wire.BucketReply
 			if asked.Exchange(get, &reply); len(reply.Proof) == 0 {
-				testmesh.RequireNoError(t, mesh.Requester.Endpoint.Exchange(t.Context(), reply.Contacts[0], get, &reply))
+				err := mesh.Requester.Endpoint.Exchange(t.Context(), reply.Contacts[0], get, &reply)
+				testmesh.RequireNoError(t, err)
 			}
 			return reply.Proof
 		})
@@ -171,7 +174,8 @@ func TestNodeWithoutSupportIsSentNothing(t *testing.T) {
 			OnRequest: func(request *transport.Request) {
 				switch request.Message.(type) {
 				case *wire.Ping:
-					request.Reply(&wire.Pong{Status: wire.Status{Radius: 1<<64 - 1, Reachability: wire.ReachabilityConfirmed}})
+					status := wire.Status{Radius: 1<<64 - 1, Reachability: wire.ReachabilityConfirmed}
+					request.Reply(&wire.Pong{Status: status})
 				case *wire.PageInventory, *wire.OfferRun, *wire.ListRuns:
 					requestCount.Add(1)
 				}

@@ -19,7 +19,7 @@ import (
 const (
 	// repairInterval separates rounds. A new page waits for one, so that its sender can finish.
 	repairInterval = 10 * time.Second
-	// reviewInterval separates the rounds that look at all pages without a cause, ask full peers again, and expire pages.
+	// reviewInterval separates the rounds that check all pages, ask full peers again, and expire pages.
 	reviewInterval = 10 * time.Minute
 	// A round asks about maxSurveyCount pages, and sends about maxSendCount copies: at most 200 kB/s, and 9 minutes for
 	// all pages of a node of 10 GB after a start.
@@ -111,9 +111,11 @@ func (k *Keeper) repairPages(ctx context.Context, state *repairState) {
 		})
 	})
 	for _, entry := range entries {
-		if state.pages[entry.ID] = previous[entry.ID]; previous[entry.ID] == nil {
-			state.pages[entry.ID] = &heldPage{Page: pagesync.Page{ID: entry.ID}, dueTime: time.Now().Add(repairInterval)}
+		page := previous[entry.ID]
+		if page == nil {
+			page = &heldPage{Page: pagesync.Page{ID: entry.ID}, dueTime: time.Now().Add(repairInterval)}
 		}
+		state.pages[entry.ID] = page
 	}
 	if state.isSettled = len(state.pages) == 0; state.isSettled {
 		return

@@ -18,7 +18,7 @@ import (
 const (
 	// A node passes an offered root to gossipFanout peers, which reaches 98% of the mesh.
 	gossipFanout = 4
-	// The others ask one peer every synchronizationInterval, or every idleSynchronizationInterval while they know no run.
+	// A node asks one peer every synchronizationInterval, or idleSynchronizationInterval while it knows no run.
 	synchronizationInterval     = time.Minute
 	idleSynchronizationInterval = 10 * time.Minute
 	// firstSynchronizationCount peers are asked after a start, because some may have just started too.

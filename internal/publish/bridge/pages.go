@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -32,7 +35,7 @@ const (
 	capacitySampleCount = 8
 	// One window per pageAuditInterval covers the 2 million pages of mainnet in a day.
 	pageAuditInterval = 10 * time.Second
-	// auditOwnerCount owners are asked first. Only if none holds a page are all its candidates asked.
+	// auditOwnerCount owners are asked first. Only if none proves a bucket of a page are all its candidates asked.
 	auditOwnerCount = 2
 	// For silenceTimeout, a silent node of unknown status is taken for one of an earlier release.
 	silenceTimeout = 10 * time.Minute
@@ -102,7 +105,7 @@ func (p *runPublisher) placePages(
 	readers := map[content.ID]func() ([]byte, error){}
 	for _, prefix := range prefixes {
 		id := content.PageID(root, prefix)
-		pages = append(pages, &pagesync.Page{ID: id})
+		pages = append(pages, p.takeLostPage(index.GetRunID(root), id))
 		readers[id] = sync.OnceValues(func() ([]byte, error) {
 			page, err := readPage(prefix)
 			if err != nil {
@@ -131,7 +134,7 @@ func (p *runPublisher) placePages(
 	return errNoPageCapacity
 }
 
-// auditRuns looks for pages without any holder, one window at a time, until ctx ends.
+// auditRuns looks for pages that no node serves, one window at a time, until ctx ends.
 func (p *runPublisher) auditRuns(ctx context.Context) {
 	for timing.Sleep(ctx, pageAuditInterval) {
 		roots := p.listLargestRoots()
@@ -146,7 +149,7 @@ func (p *runPublisher) auditRuns(ctx context.Context) {
 			}
 			for _, encoded := range saved.Pages {
 				prefix, _ := index.DecodePrefix(encoded) // The file's checksum covers it.
-				window = append(window, auditedPage{index.GetRunID(root), content.PageID(root, prefix)})
+				window = append(window, auditedPage{&pagesync.Page{ID: content.PageID(root, prefix)}, root, prefix})
 				if len(window) < pageWindowLength {
 					continue
 				}
@@ -161,40 +164,63 @@ func (p *runPublisher) auditRuns(ctx context.Context) {
 }
 
 type auditedPage struct {
-	run index.RunID
-	id  content.ID
+	*pagesync.Page
+	root   *commitment.RunRoot
+	prefix index.Prefix
 }
 
-// auditPages marks the run of a page as lost if no candidate holds that page, and enough would take it.
+// auditPages marks a page as lost if no candidate proves a bucket of it, and enough would take it.
 func (p *runPublisher) auditPages(ctx context.Context, audited []auditedPage) {
 	if len(audited) == 0 || p.isCutOff.Load() {
 		return
 	}
-	runs := map[*pagesync.Page]index.RunID{}
-	var pages []*pagesync.Page
-	for _, page := range audited {
-		pages = append(pages, &pagesync.Page{ID: page.id})
-		runs[pages[len(pages)-1]] = page.run
-	}
 	view := pagesync.NewView(p.listPageNodes(ctx), p.Network.SubnetLimits)
 	for _, view.CopyCount = range []int{auditOwnerCount, pagesync.MaxOwnerRank} {
+		var pages []*pagesync.Page
+		for _, page := range audited {
+			pages = append(pages, page.Page)
+		}
 		p.surveyOwners(ctx, view, pages)
-		pages = slices.DeleteFunc(pages, func(page *pagesync.Page) bool { return view.TakeCensus(page).HeldCount > 0 })
+		var proofs errgroup.Group
+		proofs.SetLimit(maxConcurrentPageOffers)
+		for pageIndex, page := range audited {
+			proofs.Go(func() error {
+				if p.placer.FindProvenHolder(ctx, view, page.Page, page.root, page.prefix) {
+					audited[pageIndex].Page = nil
+				}
+				return nil
+			})
+		}
+		_ = proofs.Wait()
+		audited = slices.DeleteFunc(audited, func(page auditedPage) bool { return page.Page == nil })
 	}
-	for _, page := range pages {
-		if view.TakeCensus(page).LackingCount >= network.SavedCopies {
-			p.markLost(runs[page])
+	for _, page := range audited {
+		if ctx.Err() == nil && view.TakeCensus(page.Page).LackingCount >= network.SavedCopies {
+			p.markLost(index.GetRunID(page.root), page.Page)
 		}
 	}
 }
 
-func (p *runPublisher) markLost(run index.RunID) {
+// markLost makes run pending again. Its placement skips the nodes whose claim of one of pages has proved false.
+func (p *runPublisher) markLost(run index.RunID, pages ...*pagesync.Page) {
 	p.accessRoots(func() {
-		if !p.lostRuns[run] && p.roots[run] != nil {
-			p.lostRuns[run] = true
-			p.Logger.Warn("a stored run of the transaction index has lost a page, building it again", "blocks", run)
+		if p.lostPages[run] == nil {
+			p.lostPages[run] = map[content.ID]*pagesync.Page{}
+			p.Logger.Warn("a run of the transaction index has lost a page, building it again", "blocks", run)
+		}
+		for _, page := range pages {
+			p.lostPages[run][page.ID] = page
 		}
 	})
+}
+
+// takeLostPage returns what the audit knows about page id of run, or else a page without answers.
+func (p *runPublisher) takeLostPage(run index.RunID, id content.ID) (page *pagesync.Page) {
+	p.accessRoots(func() {
+		page = cmp.Or(p.lostPages[run][id], &pagesync.Page{ID: id})
+		delete(p.lostPages[run], id)
+	})
+	return page
 }
 
 // announceRoot tells random nodes that the run of root is saved. The others learn it from their peers.
@@ -223,7 +249,8 @@ func (p *runPublisher) repairStoredRoots(ctx context.Context) {
 	defer cancel()
 	for _, peer := range routing.SampleSlice(p.listPageNodes(ctx), 1) {
 		for _, root := range slices.Backward(roots) {
-			if progress, err := p.offerRoot(ctx, peer.Contact, root); err != nil || progress >= wire.ComputeRunProgress(roots) {
+			progress, err := p.offerRoot(ctx, peer.Contact, root)
+			if err != nil || progress >= wire.ComputeRunProgress(roots) {
 				return
 			}
 		}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/internal/base/rlpcodec"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
@@ -44,8 +45,8 @@ type runPublisher struct {
 	// roots are those of the saved runs that the signers of generation have signed.
 	roots      map[index.RunID]*commitment.RunRoot
 	generation int
-	// lostRuns are saved, and have lost a page since.
-	lostRuns map[index.RunID]bool
+	// lostPages has an element for each saved run that has lost a page since.
+	lostPages map[index.RunID]map[content.ID]*pagesync.Page
 	// silenceTimes has when each node last failed to answer a request for pages.
 	silenceTimes map[wire.Contact]time.Time
 }
@@ -65,7 +66,7 @@ func (b *bridge) newRunPublisher(directory string) *runPublisher {
 		},
 		files:        runfile.NewBuilder(directory, b.follower.GetTile, b.readEntries),
 		roots:        map[index.RunID]*commitment.RunRoot{},
-		lostRuns:     map[index.RunID]bool{},
+		lostPages:    map[index.RunID]map[content.ID]*pagesync.Page{},
 		silenceTimes: map[wire.Contact]time.Time{},
 	}
 }
@@ -120,7 +121,7 @@ func (p *runPublisher) listPending(finalCount uint64) (targets, pending []index.
 	p.accessRoots(func() {
 		pending = slices.DeleteFunc(slices.Clone(targets), func(run index.RunID) bool {
 			for ; run.Level <= index.MaxStoredLevel; run = run.GetParent() {
-				if p.roots[run] != nil && !p.lostRuns[run] {
+				if p.roots[run] != nil && p.lostPages[run] == nil {
 					return true
 				}
 			}
@@ -149,7 +150,9 @@ func (p *runPublisher) countUnsavedBlocks() (blockCount int) {
 func (p *runPublisher) listLargestRoots() (roots []*commitment.RunRoot) {
 	p.accessRoots(func() {
 		roots = index.SelectRuns(slices.Collect(maps.Values(p.roots)), 0, commitment.MaxSize)
-		maps.DeleteFunc(p.roots, func(_ index.RunID, root *commitment.RunRoot) bool { return !slices.Contains(roots, root) })
+		maps.DeleteFunc(p.roots, func(_ index.RunID, root *commitment.RunRoot) bool {
+			return !slices.Contains(roots, root)
+		})
 	})
 	return roots
 }
@@ -168,7 +171,7 @@ func (p *runPublisher) publishRuns(ctx context.Context, isSelected func(index.Ru
 		}
 		err := p.publishRun(ctx, run)
 		if err != nil && schedule.RecordFailure(run, time.Now()) >= runWarningDelay && ctx.Err() == nil {
-			warnings.Do(func() { p.Logger.Warn("the transaction index lacks a stored run", "blocks", run, "error", err) })
+			warnings.Do(func() { p.Logger.Warn("the transaction index lacks a run", "blocks", run, "error", err) })
 		}
 		if errors.Is(err, errUnsigned) && len(pending) > 1 {
 			timing.Sleep(ctx, runPollInterval) // Signers with a long backlog get 10 requests per second.
@@ -199,7 +202,7 @@ func (p *runPublisher) publishRun(ctx context.Context, run index.RunID) (err err
 		}
 	}
 	var isLost bool
-	p.accessRoots(func() { isLost = p.lostRuns[run] })
+	p.accessRoots(func() { isLost = p.lostPages[run] != nil })
 	needsPages := isLost || savedRoot == nil || savedRoot.TrieRoot != root.TrieRoot
 	if needsPages {
 		saved = new(savedRun)
@@ -215,7 +218,7 @@ func (p *runPublisher) publishRun(ctx context.Context, run index.RunID) (err err
 		p.announceRoot(ctx, root)
 	}
 	p.accessRoots(func() {
-		if delete(p.lostRuns, run); p.generation == policy.GetGeneration() {
+		if delete(p.lostPages, run); p.generation == policy.GetGeneration() {
 			p.roots[run] = root
 		}
 	})

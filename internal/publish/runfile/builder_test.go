@@ -189,7 +189,8 @@ func TestFailedRunLetsOthersPass(t *testing.T) {
 	start := time.Now()
 	schedule.RecordFailure(pending[0], start)
 	schedule.RecordFailure(pending[0], start.Add(80*time.Second))
-	for elapsed, expected := range map[time.Duration]index.RunID{89 * time.Second: pending[1], 90 * time.Second: pending[0]} {
+	expectedRuns := map[time.Duration]index.RunID{89 * time.Second: pending[1], 90 * time.Second: pending[0]}
+	for elapsed, expected := range expectedRuns {
 		if run, _ := schedule.SelectRun(pending, start.Add(elapsed)); run != expected {
 			t.Errorf("run after %v is %v, expected %v", elapsed, run, expected)
 		}

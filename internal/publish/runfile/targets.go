@@ -17,7 +17,10 @@ func ListTargets(setting *network.TransactionIndex, finalCount uint64) []index.R
 		return nil
 	}
 	targets := index.ListStoredRuns(setting.FromBlock, finalCount)
-	for level := uint8(index.MinStoredLevel); level < index.MaxStoredLevel && len(targets) > 0; level += index.LevelStep {
+	if len(targets) == 0 {
+		return nil
+	}
+	for level := uint8(index.MinStoredLevel); level < index.MaxStoredLevel; level += index.LevelStep {
 		end := finalCount >> level << level
 		newest := index.RunID{Level: level, FirstNumber: end - 1<<level}
 		if end > 0 && newest.FirstNumber >= targets[0].FirstNumber && !slices.Contains(targets, newest) {

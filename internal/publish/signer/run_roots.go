@@ -175,7 +175,8 @@ func (s *service) computeBlockRoot(ctx context.Context, number uint64, hash ledg
 		return nil, err
 	}
 	if depth >= maxRunDepth {
-		return nil, fmt.Errorf("%w: block %d has %d descendants, limit is %d", errNotIndexed, number, depth, maxRunDepth)
+		return nil, fmt.Errorf("%w: block %d has %d descendants, limit is %d",
+			errNotIndexed, number, depth, maxRunDepth)
 	}
 	if root.TrieRoot, err = s.indexer.computeTrieRoot(ctx, number, hash, depth); err != nil {
 		return nil, fmt.Errorf("block %d: %w", number, err)

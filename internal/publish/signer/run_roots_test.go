@@ -26,6 +26,8 @@ const (
 	indexedNumber = indexedBlockCount - 3
 )
 
+var indexedRun = index.RunID{FirstNumber: indexedNumber}
+
 func openIndexedLedger(t *testing.T) *synthetic.Source {
 	opened, err := synthetic.Open(synthetic.Config{BlockCount: indexedBlockCount, BlockSize: 2000})
 	expectError(t, err, nil)
@@ -95,7 +97,7 @@ func TestRunRootNeedsAThresholdOfEqualRoots(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				collector := connectSigners(t, test.signers...)
 				origin := openIndexedLedger(t)
-				root, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: indexedNumber}, readHash(t, origin, indexedNumber))
+				root, err := collector.CollectRunRoot(t.Context(), indexedRun, readHash(t, origin, indexedNumber))
 				if expectError(t, err, test.expected); err != nil {
 					return
 				}
@@ -119,11 +121,12 @@ func TestSignersReadOnlyRecentBlocksAndEachOnce(t *testing.T) {
 		collector := connectSigners(t, counting, counting, counting)
 		origin := openIndexedLedger(t)
 		for _, number := range []uint64{firstIndexedBlock - 1, firstIndexedBlock} {
-			_, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: number}, readHash(t, origin, number))
+			_, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: number},
+				readHash(t, origin, number))
 			expectError(t, err, ErrRunUnsigned)
 		}
 		for range 2 {
-			_, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: indexedNumber}, readHash(t, origin, indexedNumber))
+			_, err := collector.CollectRunRoot(t.Context(), indexedRun, readHash(t, origin, indexedNumber))
 			expectError(t, err, nil)
 		}
 		if readCount.Load() != 3 {
@@ -142,7 +145,7 @@ func TestSlowRunDelaysNoCheckpoint(t *testing.T) {
 		finished := make(chan struct{})
 		go func() {
 			defer close(finished)
-			_, _ = collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: indexedNumber}, hash) // Only its concurrency matters.
+			_, _ = collector.CollectRunRoot(t.Context(), indexedRun, hash) // Only its concurrency matters.
 		}()
 		synctest.Wait()
 		startTime := time.Now()

@@ -32,8 +32,8 @@ func TestStoredRootNeedsAThresholdOfEqualRoots(t *testing.T) {
 		signers  []signerFactory
 		expected error
 	}{
-		"one dissents":                         {[]signerFactory{createDissentingSigner, honest, honest, honest}, nil},
-		"one dissents, and one lacks receipts": {[]signerFactory{createDissentingSigner, lacksReceipts, honest, honest}, ErrRunUnsigned},
+		"one dissents": {[]signerFactory{createDissentingSigner, honest, honest, honest}, nil},
+		"two fail":     {[]signerFactory{createDissentingSigner, lacksReceipts, honest, honest}, ErrRunUnsigned},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -71,7 +71,8 @@ func TestRestartedSignerResumesItsStoredRuns(t *testing.T) {
 			s, stop := startService(t, config)
 			expectError(t, s.follower.Poll(t.Context()), nil)
 			time.Sleep(time.Second)
-			if isBuilt := s.hasRunResult(storedRun); isBuilt != (startCount >= 2) || isBuilt == (s.getStatus().PendingRunCount > 0) {
+			isBuilt := s.hasRunResult(storedRun)
+			if isBuilt != (startCount >= 2) || isBuilt == (s.getStatus().PendingRunCount > 0) {
 				t.Fatalf("after start %d, the run's completeness is %t", startCount, isBuilt)
 			}
 			expectError(t, stop(), nil)

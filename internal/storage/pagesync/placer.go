@@ -2,13 +2,16 @@ package pagesync
 
 import (
 	"context"
+	"crypto/rand"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/quicstream"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
@@ -69,6 +72,32 @@ func (p *Placer) SendPages(ctx context.Context, view *View, pages []*Page, readP
 		return reply, err
 	}
 	runBatches(view.groupByOwner(pages, stateLacking), wire.MaxPageOfferCount, p.MaxConcurrentOffers, offerBatch)
+}
+
+// FindProvenHolder reports whether an owner that has claimed page proves a random bucket of it. The page is that of
+// prefix in the run of root. An owner whose proof fails counts as one that has declined the page.
+func (p *Placer) FindProvenHolder(
+	ctx context.Context, view *View, page *Page, root *commitment.RunRoot, prefix index.Prefix,
+) bool {
+	var random index.Entry
+	_, _ = rand.Read(random[:]) // It never fails.
+	request := index.BucketRequest{Page: prefix, Prefix: prefix.Extend(random)}
+	get := &wire.GetBucket{PageID: page.ID, Prefix: request.Prefix.Encode()}
+	for peer, state := range view.walkOwners(page) {
+		if state != stateHeld {
+			continue
+		}
+		var reply wire.BucketReply
+		err := p.Endpoint.Exchange(ctx, peer.Contact, get, &reply)
+		if err == nil {
+			_, err = index.CheckStoredBucket(root, request, reply.Proof)
+		}
+		if err == nil {
+			return true
+		}
+		page.setState(peer, stateDeclined)
+	}
+	return false
 }
 
 // runBatches records the answers of handle for the pages of each peer, until the peer's first error.
