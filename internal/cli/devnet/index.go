@@ -11,15 +11,16 @@ import (
 )
 
 // waitUntilIndexed waits for the runs of the recent blocks, and for the stored runs. The devnet works without them,
-// so a stall only ends the wait.
-func (g *group) waitUntilIndexed(ctx context.Context, manifest *Manifest) error {
+// so a stall only ends the wait. A run shows no progress until it is saved, and takes longer on a larger ledger or
+// a slower host, as the publishing of the blocks has.
+func (g *group) waitUntilIndexed(ctx context.Context, manifest *Manifest, publishingTime time.Duration) error {
 	if g.network.TransactionIndex == nil {
 		return nil
 	}
 	bridgeProcess := manifest.SelectRole(RoleBridge)[0]
 	lowestCount := math.MaxInt
 	reporter := createReporter()
-	for progressTime := time.Now(); time.Since(progressTime) < blockedTimeout; {
+	for progressTime := time.Now(); time.Since(progressTime) < max(blockedTimeout, publishingTime); {
 		var status bridge.Status
 		if FetchStatus(ctx, bridgeProcess.StatusURL(), &status) == nil && status.CheckpointTime > 0 {
 			remainingCount := status.UnindexedCount + status.UnstoredCount

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 	"github.com/nuvola-mesh/nuvola/network"
@@ -93,10 +94,11 @@ func (g *group) start(ctx context.Context) (*Manifest, error) {
 		return manifest, nil
 	}
 	if g.Options.Wait != WaitUntilStarted {
+		publishingStart := time.Now()
 		if err := g.waitUntilSaved(ctx, manifest); err != nil {
 			return manifest, err
 		}
-		if err := g.waitUntilIndexed(ctx, manifest); err != nil {
+		if err := g.waitUntilIndexed(ctx, manifest, time.Since(publishingStart)); err != nil {
 			return manifest, err
 		}
 	}

@@ -26,7 +26,8 @@ const (
 	offerTimeout = 2 * time.Minute
 )
 
-// Placer does the I/O of a View. Concurrent calls must have distinct views and pages.
+// Placer does the I/O of a View.
+// Concurrent calls must have distinct pages, and only FindProvenHolder may share a view.
 type Placer struct {
 	Endpoint *transport.Endpoint
 	Streams  *quicstream.Streams
