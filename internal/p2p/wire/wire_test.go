@@ -21,6 +21,12 @@ var testContact = NewContact([32]byte{1}, netip.MustParseAddrPort("[2001:db8::1]
 func listLimitedMessages(excess int) []any {
 	return []any{
 		&FindNodes{Count: uint16(MaxNodeCount + excess)},
+		&GetBucket{Prefix: []byte{0}, ReferralCount: uint8(MaxPageReferralCount + excess)},
+		&GetBucket{Prefix: make([]byte, 1+excess)},
+		&BucketReply{Contacts: slices.Repeat([]Contact{testContact}, MaxPageReferralCount+excess)},
+		&Runs{Encoded: make([][]byte, MaxRootReplyCount+excess)},
+		&PageInventory{Positions: make([]uint64, MaxPageInventoryCount+excess)},
+		&OfferPages{Count: uint8(MaxPageOfferCount + excess)},
 		&Get{ReferralCount: uint8(MaxReferralCount + excess)},
 		&Get{Kind: content.KindBucket + content.Kind(excess)},
 		&Get{Kind: content.KindBlock + content.Kind(excess), Hash: &ledger.Hash{1}},
@@ -86,7 +92,8 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeReply(f *testing.F) {
 	newReplies := func() []any {
-		return []any{new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(RangeResults), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head), new(RecentHeaders)}
+		return []any{new(BucketReply), new(Runs), new(HeldPages),
+			new(Pong), new(Nodes), new(GetReply), new(State), new(InventoryReply), new(RangeResults), new(Confirmation), new(OfferReply), new(DialBackResult), new(Head), new(RecentHeaders)}
 	}
 	for _, reply := range append(newReplies(), &Nodes{Contacts: []Contact{testContact}}, &Pong{Advertised: Address{testContact.Address}}) {
 		f.Add(Encode(reply))
