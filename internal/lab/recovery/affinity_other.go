@@ -2,7 +2,10 @@
 
 package recovery
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 var errNoAffinity = errors.New("pinning processes to cores needs Linux")
 
@@ -10,3 +13,6 @@ func listCores() ([]int, error) { return nil, errNoAffinity }
 
 // PinProcess restricts every thread of a process to cores.
 func PinProcess(int, []int) error { return errNoAffinity }
+
+// OccupyCore leaves other processes a share of a core.
+func OccupyCore(context.Context, int, float64) error { return errNoAffinity }

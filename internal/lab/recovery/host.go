@@ -26,12 +26,20 @@ type Cores struct{ Nodes, Clients []int }
 
 // DivideCores gives the first nodeCoreCount cores to the nodes. A host without nodes passes 0.
 func DivideCores(nodeCoreCount int) (Cores, error) {
+	if nodeCoreCount%2 != 0 {
+		return Cores{}, fmt.Errorf("--node-cores is %d, but must be even", nodeCoreCount)
+	}
+	return ReserveCores(nodeCoreCount)
+}
+
+// ReserveCores is like DivideCores for a run that does not halve the nodes' cores.
+func ReserveCores(nodeCoreCount int) (Cores, error) {
 	cores, err := listCores()
 	if err != nil {
 		return Cores{}, err
 	}
-	if nodeCoreCount < 0 || nodeCoreCount%2 != 0 || nodeCoreCount >= len(cores) {
-		return Cores{}, fmt.Errorf("--node-cores is %d, but must be even and below the %d available cores", nodeCoreCount, len(cores))
+	if nodeCoreCount < 0 || nodeCoreCount >= len(cores) {
+		return Cores{}, fmt.Errorf("--node-cores is %d, but must be below the %d available cores", nodeCoreCount, len(cores))
 	}
 	return Cores{Nodes: cores[:nodeCoreCount], Clients: cores[nodeCoreCount:]}, nil
 }

@@ -22,6 +22,7 @@ const (
 	MetricRequestsReceived    = "nuvola_requests_received_total"
 	MetricDroppedRequests     = "nuvola_dropped_requests_total"
 	MetricGatewayRequests     = "nuvola_gateway_requests_total"
+	MetricGatewayRefusals     = "nuvola_gateway_limited_total"
 	MetricRadiusRatio         = "nuvola_radius_ratio"
 	MetricRadiusChanges       = "nuvola_radius_changes_total"
 	MetricRadiusShrinks       = MetricRadiusChanges + `{direction="shrink"}`

@@ -43,7 +43,7 @@ var Catalog = []Scenario{
 	churnScenario, tipScenario, newNewBlocksScenario(), bridgesScenario, hotKeyScenario, newFlashScenario(), overloadScenario,
 	idleScenario, rangeScenario, publishScenario, finalityScenario,
 	newCapacityScenario(), newTurnoverScenario(), newChosenIDScenario(), newPartitionScenario(), newRecoveryScenario(),
-	newDisasterScenario(), indexScenario,
+	newDisasterScenario(), indexScenario, newGoodputScenario(),
 }
 
 // Run runs scenario. A missed requirement is part of the result; an error means
