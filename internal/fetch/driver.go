@@ -61,6 +61,8 @@ type driver struct {
 	// foundSeeds are the contacts from outside the directory, in order of arrival.
 	foundSeeds       []wire.Contact
 	hasResolvedSeeds bool
+	// isAdmitted is true once a node has answered, and for the maintenance of a node. Until then, nodes may refuse.
+	isAdmitted bool
 	// receivedSize counts the payload bytes from nodes.
 	receivedSize atomic.Uint64
 
@@ -93,6 +95,7 @@ func newDriver(ctx context.Context, f *Fetcher, routes Routes, request Request) 
 		request.Confirmations = cmp.Or(request.Confirmations, new(uint64(commitment.PendingConfirmations)))
 	}
 	d.request = request
+	d.isAdmitted = routes.Bootstrap == nil && request.Cause != transport.CauseGateway
 	config := control.Config{
 		Key: request.Key, Purpose: request.Purpose, Timeout: request.ProgressTimeout,
 		Confirmations: request.Confirmations,

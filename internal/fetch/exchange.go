@@ -46,13 +46,16 @@ type exchange struct {
 	signatureErr error
 }
 
-// start sends the request. onReply runs on the fetching goroutine.
-func (e *exchange) start(endpoint *transport.Endpoint, cause transport.Cause, onReply func(*exchange)) (err error) {
+// start sends the request. The callbacks run on the fetching goroutine.
+func (e *exchange) start(requester transport.Requester, onReply func(*exchange), onRefusal func(*exchange, int)) (err error) {
 	e.sendTime = time.Now()
-	e.call, err = endpoint.WithCause(cause).Start(e.query.Contact, &e.query.Request, e.estimateReplySize(), func(fragment transport.Fragment) {
+	e.call, err = requester.Start(e.query.Contact, &e.query.Request, e.estimateReplySize(), func(fragment transport.Fragment) {
 		e.download.engine.mutex.Lock()
 		defer e.download.engine.mutex.Unlock()
-		if e.credit != nil {
+		if fragment.IsRefusal() {
+			ratio := fragment.GetOverloadRatio()
+			e.download.postTask(func() { onRefusal(e, ratio) })
+		} else if e.credit != nil {
 			index := fragment.Index - e.messageCount
 			e.download.receiveChunk(transfer.ChunkReceived{Credit: e.credit, Index: index, Data: fragment.Data})
 		} else if e.addFragment(fragment, fragment.ArrivalTime) {

@@ -215,7 +215,11 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 	if ask.IsPreferred && get.Purpose == wire.PurposeInteractive && get.Kind != content.KindHeader && !get.Kind.IsDerived() && isDownlinkIdle && o.endpoint.HasToken(ask.Query.Contact) {
 		get.Credit, o.credited = uint32(o.fetcher.engine.getFirstCredit()), sent
 	}
-	if err := sent.start(o.endpoint, cmp.Or(o.request.Cause, ask.Cause), o.handleReply); err != nil {
+	requester := o.endpoint.WithCause(cmp.Or(o.request.Cause, ask.Cause))
+	if !o.driver.isAdmitted {
+		requester = requester.AsInitial(time.Since(o.driver.startTime))
+	}
+	if err := sent.start(requester, o.handleReply, o.handleRefusal); err != nil {
 		o.stepLookup(lookup.Discarded{Query: ask.Query})
 		return
 	}
@@ -248,6 +252,14 @@ func (o *operation) closeQuery(closed lookup.CloseQuery) {
 	}
 }
 
+func (o *operation) handleRefusal(refused *exchange, overloadRatio int) {
+	if o.exchanges[refused.query] == nil || refused.evidence != nil {
+		return
+	}
+	o.traceStep(refused.query.Contact, StepBusy, nil)
+	o.stepLookup(lookup.Refused{Query: refused.query, OverloadRatio: overloadRatio})
+}
+
 func (o *operation) handleReply(received *exchange) {
 	if o.exchanges[received.query] == nil || o.isConcluded && !o.driver.followsLeases {
 		return // It was closed while this task waited, or can change nothing.
@@ -265,6 +277,7 @@ func (o *operation) handleReply(received *exchange) {
 		return
 	}
 	o.hasAnswer = true
+	o.driver.isAdmitted = true
 	if !o.isConcluded {
 		o.traceStep(peer, cmp.Or(availabilitySteps[reply.Availability], StepReferred), nil)
 	}

@@ -90,6 +90,10 @@ func (l link) WasFullSince(answerTime time.Time) bool {
 
 func (l link) AwaitsAnswers() bool { return l.nodePiece == nil || l.nodePiece.awaitsAnswers }
 
+func (l link) IsMeshOverloaded() bool {
+	return l.nodePiece != nil && l.nodePiece.lookup.IsOverloaded(time.Now())
+}
+
 func (l link) NeedsSeeds() bool { return l.routes.Bootstrap.NeedsSeeds() }
 
 func (l link) HasEntryConnection() bool {

@@ -154,7 +154,7 @@ func (n *node) startListeners() error {
 		n.closers = append(n.closers, metrics)
 	}
 	if n.config.HTTPListen != "" {
-		entry, err := httpio.StartWrappedServer(n.config.HTTPListen, n.meter.WrapListener, n.gateway)
+		entry, err := httpio.StartWrappedServer(n.config.HTTPListen, n.wrapListener, n.gateway)
 		if err != nil {
 			return err
 		}

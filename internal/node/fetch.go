@@ -24,7 +24,8 @@ func (n *node) fetchPiece(ctx context.Context, request fetch.Request) (*fetch.Re
 
 // hasSpareCapacity reports whether the node may take on optional work.
 func (n *node) hasSpareCapacity() bool {
-	return n.meter.GetService() == uplink.ServiceFull && n.uplink.HasSpareCapacity() && n.endpoint.GetLateness() < wire.BusyBacklog
+	return n.meter.GetService() == uplink.ServiceFull && n.uplink.HasSpareCapacity() &&
+		n.endpoint.GetLateness() < wire.BusyBacklog && !n.endpoint.IsShortOfCPU()
 }
 
 // tableDirectory implements fetch.Directory on a node's routing table.

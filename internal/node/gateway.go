@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"net"
 	"net/netip"
 	"time"
 
@@ -58,6 +59,11 @@ func (b gatewayBackend) findHolders(ctx context.Context, key content.Key) ([]gat
 // fall back to entry nodes when a mesh is slow, and a lookup would repeat the one that they have abandoned.
 func (b gatewayBackend) isOverloaded() bool {
 	return b.node.endpoint.GetLateness() > wire.MaxBacklog || b.isUplinkBusy()
+}
+
+// wrapListener applies the node's admission and its monthly budget to the connections of an entry node.
+func (n *node) wrapListener(inner net.Listener) net.Listener {
+	return n.meter.WrapListener(gateway.NewSheddingListener(inner, n.endpoint.AdmitConnection))
 }
 
 func (b gatewayBackend) isUplinkBusy() bool {

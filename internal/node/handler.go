@@ -191,7 +191,13 @@ func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	if message.Purpose == wire.PurposeInteractive {
 		h.walletReadCount.Add(1)
 	}
-	if h.server.ServeGet(h.ctx, request, message).Availability != wire.AvailabilityHeld {
+	reply := h.server.ServeGet(h.ctx, request, message)
+	// The longest backlog marks a hot block, whose readers need the redirects that shedding would withhold.
+	isBusy := reply.Availability == wire.AvailabilityBusy && reply.GetBacklog() < wire.MaxBacklog
+	if isBusy || reply.UplinkRate > 0 {
+		h.endpoint.ObserveRead(request.From, isBusy)
+	}
+	if reply.Availability != wire.AvailabilityHeld {
 		h.prober.ObserveReferral()
 	}
 }

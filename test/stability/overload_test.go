@@ -30,11 +30,10 @@ func TestEightfoldCPUOverloadKeepsTheThroughput(t *testing.T) {
 		// A fetch that fails takes its whole timeout.
 		verifiedCount := len(slices.DeleteFunc(slices.Clone(measured.latencies), func(latency time.Duration) bool { return latency > 2*time.Second }))
 		minVerifiedCount := len(measured.latencies) / overloadFactor * 8 / 10
-		knownissue.ExpectFailure(t, "F82", func(t testing.TB) {
-			if verifiedCount < minVerifiedCount {
-				t.Errorf("%d of %d fetches verified within 2 s, expected at least %d", verifiedCount, len(measured.latencies), minVerifiedCount)
-			}
-		})
+		t.Logf("%d of %d fetches verified within 2 s", verifiedCount, len(measured.latencies))
+		if verifiedCount < minVerifiedCount {
+			t.Errorf("expected at least %d", minVerifiedCount)
+		}
 	})
 }
 
@@ -70,8 +69,7 @@ func TestMostProbesSucceedInATwofoldCPUOverload(t *testing.T) {
 
 func TestAllProbesSucceedInAnEightfoldCPUOverload(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		share := measureProbeFailures(t, mesh, 8)
-		knownissue.ExpectFailure(t, "F82", func(t testing.TB) { testmesh.RequireEqual(t, "share of failed probes", share, 0) })
+		testmesh.RequireEqual(t, "share of failed probes", measureProbeFailures(t, mesh, 8), 0)
 	})
 }
 

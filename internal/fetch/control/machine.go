@@ -70,6 +70,8 @@ type Link interface {
 	WasFullSince(answerTime time.Time) bool
 	// AwaitsAnswers reports whether requests of NodePiece may still complete a quorum in time.
 	AwaitsAnswers() bool
+	// IsMeshOverloaded reports whether the nodes that NodePiece asks say that they lack capacity.
+	IsMeshOverloaded() bool
 	// NeedsSeeds reports whether the client lacks evidence that its contacts are live.
 	NeedsSeeds() bool
 	// HasEntryConnection reports whether an entry node has completed a handshake for EntryPiece.

@@ -118,6 +118,9 @@ func (m *Machine) isUDPBlocked() bool {
 func (m *Machine) isUDPLive(now time.Time) bool {
 	r := &m.attempt.routes
 	isEarly := now.Sub(m.attempt.startTime) < stallDelay
+	if m.config.Link.IsMeshOverloaded() {
+		return true
+	}
 	return m.nodesErr == nil && (r.nodes.isLive(now) || r.datagrams.isLive(now) && isEarly && !m.isUDPBlocked())
 }
 
@@ -220,7 +223,7 @@ func (m *Machine) adjustRoutes(now time.Time) {
 	case isUDPLive:
 		m.startPieceSearch(now, RouteNodes)
 		// Entry nodes are few, so a slow first answer over UDP must not cost them a transfer.
-		if !r.entries.isLive(now) {
+		if !r.entries.isLive(now) || m.config.Link.IsMeshOverloaded() && !r.entries.hasTransfer() {
 			m.stopSearches(isOnEntries)
 		}
 		// Contacts that answer may all be colluding, so a lack of payload also needs the seeds.

@@ -87,6 +87,7 @@ type replay struct {
 	receipts      control.Receipts
 	payloadSize   uint64
 	hasConnection bool
+	isRefused     bool
 	actions       []string
 	isFinished    bool
 }
@@ -96,6 +97,7 @@ func (r *replay) CountPayloadBytes() uint64                 { return r.payloadSi
 func (r *replay) WasQueuedSince(time.Time) bool             { return false }
 func (r *replay) WasFullSince(time.Time) bool               { return false }
 func (r *replay) AwaitsAnswers() bool                       { return r.now.Sub(r.searchTime) < 100*time.Millisecond }
+func (r *replay) IsMeshOverloaded() bool                    { return r.isRefused }
 func (r *replay) NeedsSeeds() bool                          { return r.trace.NeedsSeeds }
 func (r *replay) HasEntryConnection() bool                  { return r.hasConnection }
 func (r *replay) GetEntryDeadline(control.Search) time.Time { return time.Time{} }
@@ -179,6 +181,8 @@ func (r *replay) applyEvent(event traceEvent) {
 		r.step(control.SeedResolved{})
 	case "nodes_failed":
 		r.step(control.NodesFailed{Err: lookup.ErrUnavailable})
+	case "refused":
+		r.isRefused = true
 	case "entry_connected":
 		r.hasConnection = true
 	}

@@ -12,6 +12,7 @@ import (
 func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	query, evidence := answer.Query, answer.Evidence
 	query.isAnswered, query.peer.isPending, l.hasAnswer = true, false, true
+	l.endRefusals(now)
 	l.allowance.ReservedTokens = min(l.allowance.ReservedTokens, routeTokens)
 	if l.isAfterSilence {
 		l.isAfterSilence = false

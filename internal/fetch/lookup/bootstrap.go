@@ -34,6 +34,10 @@ func (l *Lookup) isResolvingSeeds() bool {
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	l.foundSeeds = append(l.foundSeeds, contacts...)
 	added := l.search.addPath(contacts)
+	if l.isRefused() {
+		l.search.followed = added
+		return
+	}
 	// A single contact of a bulk read is a peer that has just offered the block to the node's slot.
 	if l.config.Purpose == wire.PurposeBulk && len(contacts) == 1 && l.search.waveCount > 0 {
 		l.askPeers(now, l.search.takeSeveral(added, 1), l.getCause())

@@ -146,6 +146,8 @@ type Lookup struct {
 	// isConcluded is true once the fetch has an outcome, and needs only answers for a quorum.
 	isConcluded bool
 
+	refusals refusals
+
 	queries []*Query
 	verdict verdict
 	actions []Action
@@ -186,6 +188,8 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 		l.handleAnswer(now, event)
 	case Discarded:
 		event.Query.isAnswered, event.Query.peer.isPending = true, false
+	case Refused:
+		l.handleRefusal(now, event)
 	case SeedsFound:
 		l.addFoundSeeds(now, event.Contacts)
 	case DemandChanged:
@@ -232,6 +236,9 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 	}
 	if l.demand == transfer.DemandNone {
 		return time.Time{}, nil
+	}
+	if l.isRefused() {
+		return l.advanceRefused(now), nil
 	}
 	if l.needsHolder() {
 		err := l.advanceSearch(now)
@@ -419,6 +426,7 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate, cause transport.Cau
 	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.hasAnsweredNearby(peer.contact) })
 	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
+			l.refusals.recordQuery(now)
 			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
 			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex, cause})
 		}

@@ -22,7 +22,7 @@ func (AnswersMissing) isEvent() {}
 // replaceSilentPeers asks one more near peer than missingCount when that is due, and
 // returns when the next wave is, or zero.
 func (l *Lookup) replaceSilentPeers(now time.Time, missingCount int) time.Time {
-	if missingCount == 0 || l.round > 0 || len(l.queries) == 0 || l.replacementCount == maxReplacementCount {
+	if missingCount == 0 || l.round > 0 || l.isRefused() || len(l.queries) == 0 || l.replacementCount == maxReplacementCount {
 		return time.Time{}
 	}
 	memory := l.config.Memory

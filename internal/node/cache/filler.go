@@ -118,8 +118,12 @@ func (f *Filler) startFill(invitation Invitation, now time.Time) bool {
 	return true
 }
 
-// InvitePeers asks peers to cache the block with the given hash, from which this node turns wallets away.
+// InvitePeers asks peers to cache the block with the given hash, from which this node turns wallets away. A node that is
+// short of CPU asks none: its transfers are then slow for that reason, and each fill would be one more.
 func (f *Filler) InvitePeers(hash ledger.Hash, peers []wire.Contact) {
+	if f.network.Endpoint.IsShortOfCPU() {
+		return
+	}
 	for _, peer := range peers {
 		if call, err := f.network.Endpoint.WithCause(transport.CauseFill).Start(peer, &wire.Get{Hash: &hash, CacheKey: &f.network.NodeKey}, 0, func(transport.Fragment) {}); err == nil {
 			call.Close()

@@ -175,3 +175,19 @@ func TestRunningFillServesNoPadding(t *testing.T) {
 		}
 	})
 }
+
+func TestNodeThatIsShortOfCPUInvitesNobody(t *testing.T) {
+	for serviceTime, expectedCount := range map[time.Duration]uint64{10 * time.Millisecond: 1, 100 * time.Millisecond: 0} {
+		testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+			holder := mesh.StartPeer(testmesh.Script{OnRequest: func(request *transport.Request) {
+				time.Sleep(serviceTime)
+				request.Reply(new(wire.Pong))
+			}})
+			err := mesh.Requester.Endpoint.Exchange(t.Context(), holder.Contact, new(wire.Ping), new(wire.Pong))
+			testmesh.RequireNoError(t, err)
+			filler := cache.NewFiller(t.Context(), 1, cache.Network{Endpoint: holder.Endpoint}, nil)
+			filler.InvitePeers(ledger.Hash{}, []wire.Contact{mesh.Requester.Contact})
+			testmesh.RequireEqual(t, "invitations", holder.Counters.SentRequests.Load(), expectedCount)
+		})
+	}
+}

@@ -3,9 +3,11 @@ package gateway
 import (
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
+	"github.com/nuvola-mesh/nuvola/internal/fetch"
 )
 
 const (
@@ -58,6 +60,28 @@ type admittedLookup struct {
 	gate      *lookupGate
 	client    netip.Addr
 	lateTimer *time.Timer
+	// referralLead is the number of referrals minus that of busy replies and refusals.
+	referralLead atomic.Int64
+}
+
+// observeStep is the lookup's observer for fetch.WithTrace.
+func (l *admittedLookup) observeStep(event fetch.TraceEvent) {
+	switch event.Step {
+	case fetch.StepReferred:
+		l.referralLead.Add(1)
+	case fetch.StepBusy:
+		l.referralLead.Add(-1)
+	default:
+	}
+}
+
+// recordLateness does not count a lookup that nodes mostly refer. It lacks a holder, and anybody can ask for such a block.
+func (l *admittedLookup) recordLateness() {
+	if l.referralLead.Load() > 0 {
+		l.gate.recordOutcome(l.client, nil)
+	} else {
+		l.gate.recordOutcome(l.client, &l.gate.lateCount)
+	}
 }
 
 // startLookup returns nil if no lookup may start.
@@ -75,7 +99,9 @@ func (g *lookupGate) startLookup(client netip.Addr) *admittedLookup {
 		return new(admittedLookup)
 	}
 	g.pendingCount++
-	return &admittedLookup{g, client, time.AfterFunc(lateLookupTime, func() { g.recordOutcome(client, &g.lateCount) })}
+	admitted := &admittedLookup{gate: g, client: client}
+	admitted.lateTimer = time.AfterFunc(lateLookupTime, admitted.recordLateness)
+	return admitted
 }
 
 // recordOutcome ends a pending lookup. count is nil if that shows nothing about the mesh.

@@ -159,7 +159,7 @@ func (s *pieceSource) obtainReply(
 	if lookup == nil {
 		return nil, false, ErrOverloaded
 	}
-	reply, err = s.config.Backend.FetchReply(ctx, key, func(segment fetch.Segment) {
+	reply, err = s.config.Backend.FetchReply(fetch.WithTrace(ctx, lookup.observeStep), key, func(segment fetch.Segment) {
 		lookup.end(true)
 		s.fetchedBytes.Add(uint64(len(segment.Compressed)))
 		onSegment(segment)

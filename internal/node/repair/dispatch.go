@@ -138,9 +138,21 @@ func (r *Repairer) dispatchTasks(ctx context.Context, current *pass) {
 	r.dispatchOffers(ctx, current, offering, demands)
 }
 
-// admitInquiry paces inquiries after a restart, unless a record that may be unsaved or a hand-off depends on them.
+// admitInquiry paces inquiries after a restart and in an overload, unless
+// a record that may be unsaved or a hand-off depends on them.
 func (r *Repairer) admitInquiry(current *pass) bool {
-	return current.now.After(r.pacingEndTime) || current.BelowSavedCount+current.endangeredCount > 0 || r.handOffRadius != placement.MaxRadius || r.inquiries.AllowN(current.now, 1)
+	if current.BelowSavedCount+current.endangeredCount > 0 || r.handOffRadius != placement.MaxRadius {
+		return true
+	}
+	interval := min(overloadInquiryFactor*r.Endpoint.GetAdmissionInterval(), maxPassInterval)
+	if interval >= passInterval && current.now.Sub(r.inquiryTime) < interval {
+		return false
+	}
+	if !current.now.After(r.pacingEndTime) && !r.inquiries.AllowN(current.now, 1) {
+		return false
+	}
+	r.inquiryTime = current.now
+	return true
 }
 
 // selectRecords returns the distances of about maxTaskSize records that getSlots

@@ -46,6 +46,9 @@ const (
 	// they start inquiryInterval apart, after a burst of network.SavedCopies. Later that would delay the detection of lost copies.
 	inquiryInterval       = 400 * time.Millisecond
 	inquiryPacingDuration = time.Minute
+	// An overloaded node starts one inquiry for overloadInquiryFactor fetches that it admits. Each takes several requests
+	// of its partner, which would otherwise displace all fetches.
+	overloadInquiryFactor = 8
 	// maxPassCost bounds planning to about a tenth of a core. A plan costs 1, and the rest of the work for a page costs pageCost.
 	maxPassCost = 60_000
 	pageCost    = 5
@@ -108,6 +111,8 @@ type Repairer struct {
 	inquiries     *rate.Limiter // It applies until pacingEndTime.
 	pacingEndTime time.Time
 	nextPassTime  time.Time
+	// inquiryTime is when admitInquiry last admitted a paced inquiry.
+	inquiryTime time.Time
 	// offerLimit is the number of concurrent offers that the uplink sustains.
 	offerLimit int32
 	// slowFailureCount offers have failed slowly since the latest complete transfer.

@@ -32,6 +32,8 @@ type Requester struct {
 	cause    Cause
 	// isFullSize pads each request to MaxDatagramSize.
 	isFullSize bool
+	// initialBaseID is 0 unless the requests are initial.
+	initialBaseID uint32
 }
 
 // WithCause returns a requester whose requests both sides count under cause. It allocates nothing.
@@ -46,6 +48,8 @@ type Call struct {
 	body        []byte
 	messageType reflect.Type
 	isPing      bool
+	// initialBaseID is that of the Requester.
+	initialBaseID uint32
 	// isFullSize pads the request to MaxDatagramSize.
 	isFullSize bool
 	session    *session
@@ -57,11 +61,15 @@ type Call struct {
 	// Endpoint.mutex guards these.
 	cipher   replyCipher
 	sendTime time.Time
+	// tag is that of the latest transmission as an initial request.
+	tag      [tagSize]byte
 	isClosed bool
 	// isAnswered keeps a replayed request from causing a retry.
 	isAnswered atomic.Bool
 	// isAcknowledged limits a call to one acknowledgment. Only the read goroutine uses it.
 	isAcknowledged bool
+	// isRefused does the same for refusals.
+	isRefused bool
 }
 
 // Start sends request once, and calls onFragment for each authentic reply
@@ -84,6 +92,7 @@ func (r Requester) Start(peer wire.Contact, request wire.Request, expectedReplyS
 	}
 	call := &Call{endpoint: e, peer: peer, body: body, messageType: reflect.TypeOf(request), session: session, cipher: replyCipher{aead: session.keys.reply.newAEAD()}, onFragment: onFragment}
 	call.isFullSize = r.isFullSize
+	call.initialBaseID = r.initialBaseID
 	_, call.isPing = request.(*wire.Ping)
 	call.sendError = call.sendRequest(r.cause, (computeWireSize(expectedReplySize)+amplificationFactor-1)/amplificationFactor)
 	return call, nil
@@ -99,9 +108,11 @@ func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 	}
 	c.unregister()
 	e.lastRequestID++
-	header := requestHeader{networkPrefix(e.networkID[:]), c.session.ephemeral, e.lastRequestID % firstPingID, c.session.lastSequence.Add(1)}
+	header := requestHeader{networkPrefix(e.networkID[:]), c.session.ephemeral, e.lastRequestID % firstInitialID, c.session.lastSequence.Add(1)}
 	if c.isPing {
 		header.requestID |= firstPingID
+	} else if c.initialBaseID != 0 && cause != CauseValidation { // A peer that asks for a token has admitted the job.
+		header.requestID = c.initialBaseID + e.lastRequestID%(1<<initialCounterBits)
 	}
 	c.cipher.requestID, c.cipher.sequence, c.sendTime = header.requestID, header.sequence, time.Now()
 	e.calls[header.requestID] = c
@@ -114,6 +125,11 @@ func (c *Call) sendRequest(cause Cause, paddedSize int) error {
 		paddedSize = 0
 	}
 	datagram := sealRequest(c.session.keys.request.newAEAD(), header, requestContent{state.token, c.body, cause}, paddedSize)
+	if isInitialID(header.requestID) {
+		e.mutex.Lock()
+		c.tag = getTag(datagram)
+		e.mutex.Unlock()
+	}
 	e.counters.addSentRequest(c.messageType, cause)
 	return e.sendDatagrams(datagram, len(datagram), c.peer.Address)
 }

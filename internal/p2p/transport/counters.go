@@ -45,11 +45,12 @@ const (
 	DropQuota
 	DropUplink
 	DropBanned
+	DropShed
 	DropReasonCount
 )
 
 func (r DropReason) String() string {
-	return [DropReasonCount]string{"stale", "queue_full", "rate_limit", "quota", "uplink", "banned"}[r]
+	return [DropReasonCount]string{"stale", "queue_full", "rate_limit", "quota", "uplink", "banned", "shed"}[r]
 }
 
 // RequestLabels selects one count of requests.

@@ -24,6 +24,10 @@
 // only a small allowance, which all sessions of the address share.
 //
 // A reply with a fragment count of 0 is a signal, which its index names.
+//
+// An overloaded responder refuses an initial request before the key agreement:
+//
+//	refusal: type (1) | request ID (4) | the request's authentication tag (12) | overload ratio (1)
 package transport
 
 import (
@@ -97,6 +101,8 @@ const (
 	tokenIndex
 	// acknowledgeIndex delivers a token, and asks for a request that presents it.
 	acknowledgeIndex
+	// refusalIndex stands for a refusal. No sealed fragment can have it.
+	refusalIndex = -1
 )
 
 // IsBusy reports whether the responder refused the request for lack of capacity.

@@ -34,6 +34,7 @@ type Endpoint struct {
 	server    atomic.Pointer[server]
 	quicConn  atomic.Pointer[quicPacketConn]
 	lateness  latenessWindow
+	shedder   *shedder
 	// areRequestsPaused is set by SetRequestsPaused.
 	areRequestsPaused atomic.Bool
 
@@ -51,6 +52,7 @@ func NewEndpoint(socket Socket, networkID ledger.Hash, counters *Counters) *Endp
 		lastRequestID: rand.Uint32(),
 		calls:         make(map[uint32]*Call),
 		sessions:      new(Sessions),
+		shedder:       newShedder(),
 	}
 	endpoint.Requester = endpoint.WithCause(CauseUnspecified)
 	go endpoint.readDatagrams()

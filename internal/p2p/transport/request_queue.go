@@ -17,11 +17,13 @@ const (
 
 // queuedRequest is a request datagram on which no cryptography has been spent.
 type queuedRequest struct {
-	buffer         [MaxDatagramSize]byte
-	length         int
-	header         requestHeader
-	from           netip.AddrPort
-	arrivalTime    time.Time
+	buffer      [MaxDatagramSize]byte
+	length      int
+	header      requestHeader
+	from        netip.AddrPort
+	arrivalTime time.Time
+	// isWithinShare is false if the sender has exceeded hostRequestRate.
+	isWithinShare  bool
 	previous, next *queuedRequest
 }
 

@@ -5,6 +5,9 @@ import "time"
 const (
 	// maxRequestAge is the wait after which a requester has repeated its request or asked another node.
 	maxRequestAge = 500 * time.Millisecond
+	// sheddingRequestAge replaces targetRequestAge while the node sheds initial requests. That bounds the queue
+	// too, and a dropped request would waste the work for an admitted job.
+	sheddingRequestAge = 250 * time.Millisecond
 	// maxPingAge is how long a prober accepts a reply. A late one restores a node that was paused.
 	maxPingAge = 30 * time.Second
 	// A public host's share is hostRequestRate requests per second, about a tenth of a core.
@@ -71,9 +74,9 @@ func (s *requestScheduler) isEmpty() bool {
 }
 
 // addRequest reports whether the queue was full, and dropped its oldest request.
-func (s *requestScheduler) addRequest(request *queuedRequest, class requestClass, isWithinShare bool, now time.Time) (wasFull bool) {
+func (s *requestScheduler) addRequest(request *queuedRequest, class requestClass, now time.Time) (wasFull bool) {
 	queues := &s.beyondShare.queues
-	if isWithinShare {
+	if request.isWithinShare {
 		queues = &s.withinShare.queues
 	}
 	if wasFull = queues[class].addRequest(request, now); !wasFull {
@@ -82,17 +85,27 @@ func (s *requestScheduler) addRequest(request *queuedRequest, class requestClass
 	return wasFull
 }
 
-// takeRequest returns a nil request if all were stale.
-func (s *requestScheduler) takeRequest(now time.Time) (request *queuedRequest, staleCount int) {
+// dropStale returns the numbers of requests that it dropped.
+func (s *requestScheduler) dropStale(isShedding bool, now time.Time) (withinShareCount, beyondShareCount int) {
 	for class, settings := range requestClasses {
-		staleCount += s.withinShare.queues[class].dropStale(settings.limits, now) + s.beyondShare.queues[class].dropStale(settings.limits, now)
+		beyondShareCount += s.beyondShare.queues[class].dropStale(settings.limits, now)
+		if isShedding {
+			settings.limits.standing = max(settings.limits.standing, sheddingRequestAge)
+		}
+		withinShareCount += s.withinShare.queues[class].dropStale(settings.limits, now)
 	}
-	if s.length -= staleCount; s.isEmpty() {
-		return nil, staleCount
+	s.length -= withinShareCount + beyondShareCount
+	return withinShareCount, beyondShareCount
+}
+
+// takeRequest returns nil if no request waits.
+func (s *requestScheduler) takeRequest(now time.Time) *queuedRequest {
+	if s.isEmpty() {
+		return nil
 	}
 	s.length--
-	if request = s.withinShare.takeRequest(now); request == nil {
-		request = s.beyondShare.takeRequest(now)
+	if request := s.withinShare.takeRequest(now); request != nil {
+		return request
 	}
-	return request, staleCount
+	return s.beyondShare.takeRequest(now)
 }

@@ -59,8 +59,9 @@ type server struct {
 	replyCounter *replyCounter
 	allowances   allowances
 	// Only the read goroutine uses these.
-	validator *validator
-	requests  requestScheduler
+	validator     *validator
+	requests      requestScheduler
+	refusalBuffer [refusalSize]byte
 }
 
 // Serve passes the request datagrams that are encrypted to privateKey, and
@@ -87,14 +88,19 @@ func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime 
 		s.endpoint.counters.AddDrops(DropRateLimit, 1)
 		return true
 	}
+	isWithinShare := s.hostShares.Allow(from.Addr(), now)
+	if isInitialID(header.requestID) && s.shedRequest(header.requestID, datagram, from, isWithinShare, arrivalTime, now) {
+		return true
+	}
 	queued, class := queuedRequests.Get().(*queuedRequest), classHandshake
 	queued.length, queued.header, queued.from, queued.arrivalTime = copy(queued.buffer[:], datagram), header, from, arrivalTime
+	queued.isWithinShare = isWithinShare
 	if header.requestID >= firstPingID {
 		class = classPing
 	} else if s.validator.sessions.Contains(header.key) {
 		class = classEstablished
 	}
-	if s.requests.addRequest(queued, class, s.hostShares.Allow(from.Addr(), now), now) {
+	if s.requests.addRequest(queued, class, now) {
 		s.endpoint.counters.AddDrops(DropQueueFull, 1)
 	}
 	return true
@@ -102,8 +108,13 @@ func (s *server) queueRequest(datagram []byte, from netip.AddrPort, arrivalTime 
 
 func (s *server) serveNextRequest() {
 	now := time.Now()
-	queued, staleCount := s.requests.takeRequest(now)
-	s.endpoint.counters.AddDrops(DropStale, staleCount)
+	shedder := s.endpoint.shedder
+	withinShareCount, beyondShareCount := s.requests.dropStale(shedder.isShedding(now), now)
+	s.endpoint.counters.AddDrops(DropStale, withinShareCount+beyondShareCount)
+	if withinShareCount > 0 {
+		shedder.observeDelay(staleDelay, now)
+	}
+	queued := s.requests.takeRequest(now)
 	if queued == nil {
 		return
 	}
@@ -111,6 +122,9 @@ func (s *server) serveNextRequest() {
 	s.endpoint.lateness.addDelay(now.Sub(queued.arrivalTime), now)
 	if !s.serveRequest(queued, now) {
 		s.endpoint.counters.MalformedMessages.Add(1)
+	}
+	if endTime := time.Now(); queued.isWithinShare {
+		shedder.observeDelay(endTime.Sub(queued.arrivalTime), endTime)
 	}
 }
 
