@@ -22,13 +22,11 @@ readonly preparation_seconds=12
 # In the field profile, node-0 is an entry node on the entry_count fastest hosts, and a seed on
 # as many more. An outage silences the first silenced_stable_count of each.
 readonly entry_count=8 silenced_stable_count=3
-readonly coordinator_port=8500 entry_port=8600 first_signer_port=8700 signer_count=4
+readonly coordinator_port=8500 entry_port=8600 first_bridge_port=8650 first_signer_port=8700 signer_count=4
 # Only this share of the hosts run signers and bridges, and as many run clients. All run nodes.
 readonly fast_percent=75
 # The newest blocks are published first, so that nodes have their recent headers and slots when a load starts.
 readonly newest_block_count=8192
-# Bridges claim parts of the ID space. The last ones take about a sixth of the publishing time.
-readonly parts_per_bridge=6 max_bridge_failures=3
 # Production's last day has this many large blocks.
 readonly day_block_count=7200
 # Nodes yield to the load generator, whose scheduling lag counts as latency.
@@ -146,7 +144,7 @@ start_service() {
 start_coordinator() {
   mkdir -p "$work_directory/results"
   nohup nuvola-lab host coordinate --listen "$address:$coordinator_port" --results "$work_directory/results" \
-    --hosts "$host_count" --bridges "$(count_fast_hosts "$host_count")" >>"$work_directory/log" 2>&1 &
+    --hosts "$host_count" >>"$work_directory/log" 2>&1 &
   echo $! >"$work_directory/coordinator.pid"
 }
 
@@ -204,44 +202,34 @@ start_services() {
   if ((host_index == 0)); then start_service bridge bridge-0 --link "$bridge_link" --range "$block_count-"; fi
 }
 
-# Prints each range of blocks to publish, and its number of parts.
 list_ranges() {
   local old_count=$((block_count > newest_block_count ? block_count - newest_block_count : 0))
-  echo "$old_count-$((block_count - 1)) $fast_count"
-  if ((old_count > 0)); then echo "0-$((old_count - 1)) $((fast_count * parts_per_bridge))"; fi
+  echo "$old_count-$((block_count - 1))"
+  if ((old_count > 0)); then echo "0-$((old_count - 1))"; fi
 }
 
-# Ends once all $2 parts of range $1 are saved. A bridge stops when others have saved its part.
-publish_range() {
-  local part pid failure_count=0
-  while ((failure_count < max_bridge_failures)) && part=$(call_coordinator POST "queues/$1/$2") && [[ $part ]]; do
-    echo "$EPOCHSECONDS claimed $part of $1"
-    start_service bridge bridge-1 --link "$bridge_link" --range "$1" --part "$part"
-    pid=$!
-    while kill -0 "$pid" 2>/dev/null && [[ $(call_coordinator GET "queues/$1/$part") == unsaved ]]; do sleep 1; done
-    if kill "$pid" 2>/dev/null; then
-      wait "$pid" || true
-    elif wait "$pid"; then
-      echo "$EPOCHSECONDS $(call_coordinator PUT "queues/$1/$part") $part of $1"
-    else
-      failure_count=$((failure_count + 1))
-    fi
+# The bridges share each range, and exit with 0 once all of it is saved. Forwarding would cost the hosts more CPU.
+publish_ledger() {
+  local range port=$first_bridge_port peer_urls
+  is_fast || return 0
+  for range in $(list_ranges); do
+    peer_urls=$(head -n "$fast_count" "$work_directory/speeds" | sed "s|.* \(.*\)|http://\1:$port|" | paste -sd ,)
+    start_service bridge bridge-1 --link "$bridge_link" --range "$range" --part "$host_index/$fast_count" \
+      --metrics-listen "$address:$((port++))" --peers "$peer_urls" --forward=false
+    if wait $!; then echo "$range" >>"$work_directory/saved-ranges"; fi
   done
 }
 
-publish_ledger() {
-  local range part_count
-  is_fast || return 0
-  while read -r range part_count; do publish_range "$range" "$part_count"; done < <(list_ranges) >"$result_directory/claims"
-}
-
+# One host's word for a range suffices.
 check_ledger_saved() {
-  local range part_count
-  while read -r range part_count; do
-    [[ $(call_coordinator GET "queues/$range/0-$((part_count - 1))/$part_count") == saved ]] && continue
+  local range
+  touch "$work_directory/saved-ranges"
+  wait_for_hosts "$1-saved-ranges" "$(<"$work_directory/saved-ranges")"
+  for range in $(list_ranges); do
+    grep -qxF "$range" <<<"$barrier_text" && continue
     echo "blocks $range are not saved; see fleet/logs/bridge-1.log" >&2
     return 1
-  done < <(list_ranges)
+  done
 }
 
 run_start() {
@@ -253,7 +241,7 @@ run_start() {
   run_phase join start_nodes
   start_services
   run_phase publish publish_ledger
-  check_ledger_saved
+  check_ledger_saved publish
 }
 
 run_run() {
@@ -349,7 +337,7 @@ apply_load() {
 }
 
 run_load() {
-  check_ledger_saved
+  check_ledger_saved "$1"
   run_phase "$1" apply_load "${@:2}"
 }
 

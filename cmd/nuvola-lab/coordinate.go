@@ -11,16 +11,15 @@ import (
 )
 
 func newCoordinateCommand() *cobra.Command {
-	command := &cobra.Command{Use: "coordinate", Short: "Serve the hosts' barriers and unsaved parts, and collect their results", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "coordinate", Short: "Serve the hosts' barriers, and collect their results", Args: cobra.NoArgs}
 	var config coordinator.Config
 	command.Flags().IntVar(&config.HostCount, "hosts", 1, "wait for `N` hosts")
-	command.Flags().Uint64Var(&config.BridgeCount, "bridges", 1, "divide the ledger among `N` bridges")
 	address := command.Flags().String("listen", "", "`HOST:PORT` on a private network")
 	directory := command.Flags().String("results", "", "existing `DIRECTORY` for the results")
 	cli.RequireFlags(command, "listen", "results")
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if config.BridgeCount < 1 || config.HostCount < 1 {
-			return cli.NewUsageError("--hosts is %d and --bridges %d, expected at least 1 each", config.HostCount, config.BridgeCount)
+		if config.HostCount < 1 {
+			return cli.NewUsageError("--hosts is %d, expected at least 1", config.HostCount)
 		}
 		if config.Results, err = os.OpenRoot(*directory); err != nil {
 			return err

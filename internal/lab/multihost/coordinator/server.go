@@ -1,38 +1,24 @@
-// Package coordinator is the state that the hosts of a scale test share: barriers, the parts of the ledger that remain
-// to be published, and result files. It stores data and runs nothing. It has no authentication.
+// Package coordinator is the state that the hosts of a scale test share: barriers and result files.
+// It stores data and runs nothing. It has no authentication.
 package coordinator
 
 import (
-	"cmp"
-	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
-
-	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 )
 
-const (
-	// maxBodySize is 8 times the census of a host with 1 million records.
-	maxBodySize = 32 << 20
-	// maxPartCount is about one part for each node of the largest mesh.
-	maxPartCount = 1 << 16
-)
+// maxBodySize is 8 times the census of a host with 1 million records.
+const maxBodySize = 32 << 20
 
 // Config describes a test.
 type Config struct {
-	HostCount   int
-	BridgeCount uint64
+	HostCount int
 	// Results receives the files STEP/HOST/NAME.
 	Results *os.Root
-}
-
-type queueKey struct {
-	name      string
-	partCount uint64
 }
 
 type server struct {
@@ -41,23 +27,16 @@ type server struct {
 	barriers map[string]*barrier
 	// lastBarrier's hosts are those for which the next barrier waits.
 	lastBarrier *barrier
-	queues      map[queueKey]*partQueue
 }
 
 // NewHandler returns the handler of these requests. A barrier's request is repeated until its body is not empty.
 //
 //	PUT  /barriers/NAME/HOST       arrive with a text, and get the texts of all hosts
-//	POST /queues/NAME/N            claim some of N parts; the body is empty once all are saved
-//	PUT  /queues/NAME/I-J/N        report parts as saved
-//	GET  /queues/NAME/I-J/N        "saved" or "unsaved"
 //	PUT  /results/STEP/HOST/NAME   store a file
 func NewHandler(config Config) http.Handler {
-	s := &server{Config: config, barriers: map[string]*barrier{}, queues: map[queueKey]*partQueue{}}
+	s := &server{Config: config, barriers: map[string]*barrier{}}
 	mux := http.NewServeMux()
 	mux.Handle("PUT /barriers/{name}/{host}", s.bindOperation(s.joinBarrier))
-	mux.Handle("POST /queues/{name}/{count}", s.bindOperation(s.accessQueue))
-	mux.Handle("PUT /queues/{name}/{indexes}/{count}", s.bindOperation(s.accessQueue))
-	mux.Handle("GET /queues/{name}/{indexes}/{count}", s.bindOperation(s.accessQueue))
 	mux.Handle("PUT /results/{step}/{host}/{name}", s.bindOperation(s.storeResult))
 	return mux
 }
@@ -90,31 +69,6 @@ func (s *server) joinBarrier(request *http.Request, text []byte) ([]byte, error)
 		s.lastBarrier = s.barriers[name]
 	}
 	return s.barriers[name].addHost(time.Now(), request.PathValue("host"), text), nil
-}
-
-func (s *server) accessQueue(request *http.Request, _ []byte) ([]byte, error) {
-	var part units.Part
-	if err := part.Set(cmp.Or(request.PathValue("indexes"), "0") + "/" + request.PathValue("count")); err != nil {
-		return nil, err
-	}
-	if part.Count > maxPartCount {
-		return nil, fmt.Errorf("part count is %d, expected at most %d", part.Count, maxPartCount)
-	}
-	key := queueKey{request.PathValue("name"), part.Count}
-	if s.queues[key] == nil {
-		s.queues[key] = newPartQueue(s.BridgeCount, part.Count)
-	}
-	switch request.Method {
-	case http.MethodPost:
-		claimed, _ := s.queues[key].claimPart()
-		return []byte(claimed.String()), nil
-	case http.MethodPut:
-		s.queues[key].markSaved(part)
-	}
-	if s.queues[key].isPartSaved(part) {
-		return []byte("saved"), nil
-	}
-	return []byte("unsaved"), nil
 }
 
 func (s *server) storeResult(request *http.Request, content []byte) ([]byte, error) {
