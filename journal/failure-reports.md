@@ -76,6 +76,38 @@ There were two causes.
 
 `TestLossOfMostPartnersInSmallOutageCutsNobodyOff` has both. What remains is a neighborhood whose live nodes are under 48% of the mesh's earlier mean, by chance: 0.05% of 20,000 nodes by calculation, which fits the 5 that stayed cut off.
 
+## Joining
+
+**A mass join on saturated cores** spent 45% of its probes on statuses that had changed during the join, mostly the core radius, which follows the growing count.
+
+| Change | Probes per node in the first 75 s |
+| --- | --- |
+| The Pong to a newcomer names the session of the ping back, and a ping that a newer status has overtaken is ignored | Pings back to known peers: 86 to 3 |
+| A change of only the core radius during a probe causes no second one | Repeated probes: 56 to 24 |
+| A new core radius is announced after it has been constant for 15 s, to the neighbors that have not seen it | Announcements: 80 to 92, so no gain shows here; the end of syncing causes most |
+| All | 565 to 496, and 494 to 455 ms of CPU |
+
+These are single runs of 280 processes on 3 cores, and the second build has a few other changes. The first row's second half came from a trace: with only the session, the pings back stayed at about 110, because delayed pings arrived after newer Pongs.
+
+**A table of 50,000 nodes' size.** One `nuvola node` process joined 50,000 scripted peers on loopback, with 2,048 bootnodes and replies after 70 to 90 ms. Each peer pinged back, and each lookup earned one in return.
+It sent 1,500 requests and answered 1,400, in 0.54 and 0.68 s of CPU; before these changes it took 0.64 s twice. So the earlier extrapolation of 1.8 s was too high, but this omits the link emulator, the changes of status above, and retries.
+
+X25519 is 14% of that, system calls 22% and the scheduler 12%. No function of routing has over 5%: the cost is the number of exchanges, one in each direction for each table entry.
+
+| Option not built | Reason |
+| --- | --- |
+| 3 contacts per bucket at first | Introductions of other newcomers fill most of the fourth slots at the same cost |
+| Admitting a peer on its ping | Its address would be unproven, and the proof is the same round trip |
+| Concurrent bucket lookups | A larger burst at peers that already drop requests, and no way to test it at that size |
+
+**That node when idle,** without records or blocks, had 29.9 MB resident: 8.1 anonymous, and 21.7 of the shared executable. It used 1.0 ms of CPU and 5.5 context switches per second, of which the tasks of the one-second tick are 44% and the runtime's monitor thread 18%.
+Neither was cut. The table and its sessions are about 1.5 MB by calculation, so the limit still [depends on the executable](idle-memory.md).
+
+## The pause of all nodes
+
+`TestMeshRecoversWhenTheTriggerEnds/all_nodes_pause` depends on the random phase of the aligned timers, which all nodes of one test process share.
+With that phase fixed at 11 to 12 s, it failed 3 of 6 runs before these changes and 3 of 6 after. At 7 other phases it passed in both. In the failing runs, probes began early in the pause and failed. The rest of the excess was not traced.
+
 ## Changed tests
 
 | Test | Change |
