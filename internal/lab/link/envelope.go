@@ -13,7 +13,7 @@ import (
 // An envelope is one real datagram that carries a batch of emulated ones, because a virtual network
 // costs CPU time for each packet. See journal/link-wakeups.md.
 //
-//	packets | delay of each packet (4, optional) | segment size (2) | delay count (2) | accepts delays (1) | envelopeMagic
+//	packets | delay of each packet (4, optional) | segment size (2) | delay count (2) | accepts delays (1) | magic
 const (
 	envelopeMagic     = "\x9d\x1cnvlink"
 	envelopeFieldSize = 2 + 2 + 1

@@ -83,7 +83,8 @@ func (s *duplexSocket) holdEnvelope(received envelope, from netip.AddrPort, arri
 	defer l.mutex.Unlock()
 	// The real network delays envelopes unequally, which must not reorder packets that are due together.
 	lastDue := s.lastDueTimes[from]
-	l.scheduleBatch(newUDPBatch(received.packets, received.segmentSize, from, s.release), func(int) (time.Duration, bool) {
+	held := newUDPBatch(received.packets, received.segmentSize, from, s.release)
+	l.scheduleBatch(held, func(int) (time.Duration, bool) {
 		delay, isDelivered := received.takeDelay()
 		if isDelivered {
 			lastDue = max(lastDue, arrivalTime.Sub(l.epoch)+delay)

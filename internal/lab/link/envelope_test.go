@@ -20,7 +20,7 @@ type pipeSocket struct {
 	address        netip.AddrPort
 	inbox, outbox  chan batch
 	closed         chan struct{}
-	sentDatagrams  int
+	datagramCount  int
 	getTransitTime func() time.Duration
 }
 
@@ -36,7 +36,7 @@ func newPipe() (first, second *pipeSocket) {
 func (s *pipeSocket) WriteSegments(data []byte, segmentSize int, _ netip.AddrPort) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.sentDatagrams += (len(data) + segmentSize - 1) / segmentSize
+	s.datagramCount += (len(data) + segmentSize - 1) / segmentSize
 	s.outbox <- batch{data: bytes.Clone(data), segmentSize: segmentSize, peer: s.address}
 	return nil
 }
@@ -107,7 +107,7 @@ func recordDownload(t *testing.T, nodeLink, clientLink string, getTransitTime fu
 			}
 		}
 		time.Sleep(2 * LingerTime)
-		datagramCount = nodeEnd.sentDatagrams
+		datagramCount = nodeEnd.datagramCount
 	})
 	return arrivals, datagramCount
 }
@@ -122,7 +122,8 @@ func TestEnvelopesChangeNoArrival(t *testing.T) {
 		expected, plainCount := recordDownload(t, lossyNodeLink, clientLink, nil)
 		actual, envelopeCount := recordDownload(t, lossyNodeLink+withEnvelopes, clientLink+withEnvelopes, nil)
 		if envelopeCount != 40 || plainCount < 200 || len(expected) < 100 {
-			t.Errorf("%s: %d envelopes for %d datagrams, of which %d arrived", clientLink, envelopeCount, plainCount, len(expected))
+			t.Errorf("%s: %d envelopes for %d datagrams, of which %d arrived",
+				clientLink, envelopeCount, plainCount, len(expected))
 		}
 		if !slices.EqualFunc(actual, expected, func(a, b arrival) bool {
 			return a.datagram == b.datagram && (a.time-b.time).Abs() <= time.Microsecond
@@ -149,11 +150,13 @@ func TestPeerWithoutEnvelopesGetsPlainDatagrams(t *testing.T) {
 		node := New(netsim.MustParse("reference"+withEnvelopes), 1).WrapSocket(nodeEnd)
 		buffer := make([]byte, 1<<16)
 		_ = tool.WriteSegments([]byte("ab"), 1, firstPeer)
-		if length, size, _, err := node.ReadSegments(buffer); err != nil || string(buffer[:length]) != "ab" || size != 1 {
+		length, size, _, err := node.ReadSegments(buffer)
+		if err != nil || string(buffer[:length]) != "ab" || size != 1 {
 			t.Errorf("the node read %q in segments of %d, error %v", buffer[:length], size, err)
 		}
 		_ = node.WriteSegments([]byte("cde"), 2, secondPeer)
-		if length, size, _, err := tool.ReadSegments(buffer); err != nil || string(buffer[:length]) != "cde" || size != 2 {
+		length, size, _, err = tool.ReadSegments(buffer)
+		if err != nil || string(buffer[:length]) != "cde" || size != 2 {
 			t.Errorf("the peer read %q in segments of %d, error %v", buffer[:length], size, err)
 		}
 	})
@@ -170,7 +173,8 @@ func TestEnvelopesThatReceiveOffloadHasJoinedAreSeparated(t *testing.T) {
 	_ = peer.WriteSegments(joined, len("abc")+envelopeFieldSize+len(envelopeMagic), firstPeer)
 	buffer := make([]byte, 1<<16)
 	for _, expected := range contents {
-		if length, size, _, err := node.ReadSegments(buffer); err != nil || string(buffer[:length]) != expected || size != 2 {
+		length, size, _, err := node.ReadSegments(buffer)
+		if err != nil || string(buffer[:length]) != expected || size != 2 {
 			t.Errorf("read %q in segments of %d, error %v; expected %q", buffer[:length], size, err, expected)
 		}
 	}

@@ -71,7 +71,8 @@ func (f *Factory) Start() error {
 	if err != nil {
 		return err
 	}
-	if err := f.entries.start(f.NetworkFile, config.EntryURLs, f.Link, f.Drivers); err != nil || f.ClientType != browser.Chromium && f.ClientType != browser.Firefox {
+	err = f.entries.start(f.NetworkFile, config.EntryURLs, f.Link, f.Drivers)
+	if err != nil || f.ClientType != browser.Chromium && f.ClientType != browser.Firefox {
 		return err
 	}
 	group := browser.GroupConfig{Program: f.ClientType, ProcessCount: f.BrowserProcessCount, Network: f.entries.network, Entries: f.entries.servers}

@@ -105,8 +105,8 @@ func TestRangeFromDiskEqualsRangeFromMemory(t *testing.T) {
 		}
 		size := len(inMemory.GetPayload(request.Kind))
 		for range 1 + random.IntN(3) {
-			span := wire.Span{Offset: uint32(random.IntN(size) >> random.IntN(12)), Size: uint32(1 + random.IntN(size/4))}
-			request.Spans = append(request.Spans, span)
+			offset := uint32(random.IntN(size) >> random.IntN(12))
+			request.Spans = append(request.Spans, wire.Span{Offset: offset, Size: uint32(1 + random.IntN(size/4))})
 		}
 		if !bytes.Equal(onDisk.ReadRange(request), inMemory.ReadRange(request)) {
 			t.Fatalf("the replies to %+v differ", request)
@@ -121,8 +121,8 @@ func TestRangeFromDiskEqualsRangeFromMemory(t *testing.T) {
 // BenchmarkRangeFromDisk measures a first credit with parity, which starts inside the manifest.
 func BenchmarkRangeFromDisk(b *testing.B) {
 	block, _, onDisk := newDiskEntry(b)
-	request := &wire.GetRange{Kind: content.KindBlock, Spans: []wire.Span{{Offset: 8, Size: uint32(len(block.Payload) / 2)}}}
-	request.ParitySize = transport.FragmentSize
+	spans := []wire.Span{{Offset: 8, Size: uint32(len(block.Payload) / 2)}}
+	request := &wire.GetRange{Kind: content.KindBlock, Spans: spans, ParitySize: transport.FragmentSize}
 	b.ReportAllocs()
 	for b.Loop() {
 		b.SetBytes(int64(len(onDisk.ReadRange(request))))
