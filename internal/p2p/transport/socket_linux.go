@@ -36,7 +36,9 @@ type offloadSocket struct {
 	// receiveDelay is atomic, because a wrapper may read on a goroutine of its own.
 	receiveDelay atomic.Int64
 
-	received message // Only the read goroutine uses it.
+	// Only the read goroutine uses these.
+	received        message
+	hasRequestedGRO bool
 	// sendMutex guards sent. Package net serializes the writes of a socket anyway.
 	sendMutex sync.Mutex
 	sent      message
@@ -58,8 +60,6 @@ func newOffloadSocket(socket socketFile, address netip.AddrPort) *offloadSocket 
 	offload.sent.bindSystemCall(unix.SYS_SENDMSG)
 	offload.raw, _ = socket.SyscallConn() // It fails only for a nil connection.
 	_ = offload.raw.Control(func(descriptor uintptr) {
-		// Without GRO, each read returns one datagram.
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		// Without timestamps, every receive delay is 0.
 		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
 		domain, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -69,6 +69,16 @@ func newOffloadSocket(socket socketFile, address netip.AddrPort) *offloadSocket 
 		offload.lacksGSO.Store(err != nil)
 	})
 	return offload
+}
+
+// requestGRO precedes the first read instead of the first write. For a host's only such socket, the kernel
+// patches its own code and interrupts every CPU, here and again at Close, which took 0.5 ms each.
+func (s *offloadSocket) requestGRO() {
+	s.hasRequestedGRO = true
+	// Without GRO, each read returns one datagram.
+	_ = s.raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+	})
 }
 
 // trackDestinations makes a wildcard socket send from the address to which each peer last sent.
@@ -161,6 +171,9 @@ func (m *message) makeSystemCall(await func(func(uintptr) bool) error) (int, err
 }
 
 func (s *offloadSocket) ReadSegments(buffer []byte) (length, segmentSize int, from netip.AddrPort, err error) {
+	if !s.hasRequestedGRO {
+		s.requestGRO()
+	}
 	received := &s.received
 	received.setBuffer(buffer)
 	received.header.SetControllen(controlBufferSize)

@@ -27,7 +27,8 @@ func OpenUnwatchedSocket(address netip.Addr) (socket Socket, descriptor int, err
 		return nil, 0, fmt.Errorf("open UDP socket on %v: %w", address, errors.Join(err, file.Close()))
 	}
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferSize)
-	socket = newOffloadSocket(file, netip.AddrPortFrom(address, uint16(bound.(*unix.SockaddrInet4).Port)))
-	socket.SetNonblocking(true)
-	return socket, descriptor, nil
+	offload := newOffloadSocket(file, netip.AddrPortFrom(address, uint16(bound.(*unix.SockaddrInet4).Port)))
+	offload.SetNonblocking(true)
+	offload.requestGRO() // The first read follows the first datagram.
+	return offload, descriptor, nil
 }
