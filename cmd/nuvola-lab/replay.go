@@ -112,7 +112,7 @@ func (f *replayFlags) runReplay(command *cobra.Command) (report replay.Report, e
 		defer server.Close()
 		f.factory.Impairer = &injector.Impairer
 	}
-	if err := replay.ReserveHeap(command.Context(), config, f.factory.UsesHTTPS()); err != nil {
+	if err := replay.ReserveHeap(command.Context(), config, &f.factory); err != nil {
 		return report, err
 	}
 	if f.profileFile != "" {

@@ -21,8 +21,9 @@ const (
 	heapPerRequest = 1 << 20
 	// heapPerBlockRequest is added for a whole block. Those of a flash crowd stay live for seconds.
 	heapPerBlockRequest = 24 << 20
-	// heapPerHTTPSRequest replaces it if clients have connections, which keep a quarter of that live.
-	heapPerHTTPSRequest = 16 << 20
+	// heapPerFieldRequest replaces it if clients have connections, or wait for large pieces on slow links.
+	// They keep up to a quarter of that live.
+	heapPerFieldRequest = 16 << 20
 	// The reservation takes at most 1/maxHeapDivisor of the available memory.
 	maxHeapDivisor = 8
 	// prefaultChunkSize is the memory that one goroutine faults in.
@@ -61,14 +62,14 @@ func sumBusiestSecond(requests []workload.Request, getSize func(workload.Request
 // ctx ends lets the process fill it between collections. Thousands of clients
 // share this heap, so a page fault or a collection that one causes delays the
 // others, which real clients never do. See journal/cpu-per-fetch.md.
-func ReserveHeap(ctx context.Context, config Config, usesHTTPS bool) error {
+func ReserveHeap(ctx context.Context, config Config, factory *Factory) error {
 	memory, err := mem.VirtualMemory()
 	if err != nil {
 		return err
 	}
 	bytesPerRequest := uint64(heapPerRequest)
-	if usesHTTPS {
-		bytesPerRequest = heapPerHTTPSRequest
+	if factory.UsesHTTPS() || factory.Link.IsField {
+		bytesPerRequest = heapPerFieldRequest
 	}
 	heapSize := computeHeapSize(config.Requests, bytesPerRequest, memory.Available)
 	runtime.GC()
