@@ -20,7 +20,7 @@ so about 44% of the requests are unanswered. Each row includes those above it. C
 | A route waits a tenth of a round trip for the rest of its wave, and a list of owners takes precedence | 1.25; 299 | 2.18; 295 | 2.41; 392 |
 | No near peers at all, unless any node can resolve the key | 1.19; 267 | 2.17; 287 | 2.35; 381 |
 
-The client takes the mesh for one region if its latest full referral names at most one far contact. Across regions, only the whole wave and the precedence of owners apply: a near referrer beats a far holder there.
+The client takes the mesh for one region if its latest full referral names at most one far contact. Across regions, a near referrer beats a far holder, so only the precedence of owners applies, and the whole wave if the resolver is near.
 
 ## The first credit
 

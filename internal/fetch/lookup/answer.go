@@ -18,7 +18,9 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		l.isAfterSilence = false
 		l.search.forgetSilence(query.peer.wave)
 	}
+	answer.resolveDelay = l.resolveDelay
 	l.config.Memory.observeAnswer(now, answer, slices.Contains(l.foundSeeds, query.Contact))
+	reported := answer
 	answer.Contacts = promoteEquidistant(answer)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
 	if evidence.Checkpoint != nil {
@@ -36,7 +38,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	}
 	hasResolved := isProven && l.resolution == nil && !wasByHash
 	if isProven && l.resolution == nil {
-		l.adoptResolution(evidence, query.peer)
+		l.adoptResolution(answer)
 		if hasResolved && !answer.IsComplete && !l.startsWithSlot(answer.Contacts) {
 			answer.Contacts = l.improveReferral(answer.Contacts, answer.Position)
 		}
@@ -49,6 +51,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		return
 	}
 	l.classifyPeer(now, answer, isProven && answer.IsComplete, !hasResolved && l.expectsBetterAnswer(answer))
+	l.probeOwnRegion(now, reported)
 }
 
 // expectsBetterAnswer reports whether an owner or one of its neighbors may answer the same wave just after answer,
@@ -99,10 +102,17 @@ func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
 }
 
 // adoptResolution redirects a search by number to the holders of the proven hash.
-func (l *Lookup) adoptResolution(evidence *content.Evidence, resolver *candidate) {
-	l.resolution = evidence
-	if _, isByNumber := l.question.Reference.Number(); isByNumber && l.question.Kind != content.KindTile && !isRecent(evidence) {
-		l.question.Reference = content.ByHash(evidence.Hash)
-		l.search.retarget(resolver, l.selectSeeds())
+func (l *Lookup) adoptResolution(answer Answered) {
+	l.resolution = answer.Evidence
+	_, isByNumber := l.question.Reference.Number()
+	if !isByNumber || l.question.Kind == content.KindTile || isRecent(l.resolution) {
+		return
+	}
+	l.question.Reference = content.ByHash(l.resolution.Hash)
+	l.search.retarget(answer.Query.peer, l.selectSeeds())
+	// A wave toward the tile does not make a near resolver's referral a late one. A far resolver leaves the next wave
+	// to the near ones of that wave.
+	if answer.RoundTrip <= l.config.Memory.GetNearTimeout() {
+		l.search.referralWave = 0
 	}
 }

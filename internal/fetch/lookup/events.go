@@ -34,6 +34,9 @@ type Answered struct {
 	Position uint64
 	// IsOutsideAnchor is true if the reply concerns a block that the anchor cannot check.
 	IsOutsideAnchor bool
+
+	// resolveDelay is that of the Lookup.
+	resolveDelay time.Duration
 }
 
 // Discarded reports a query that could not be sent, or whose reply failed verification.

@@ -114,8 +114,10 @@ type Lookup struct {
 	resolution *content.Evidence
 	// foundSeeds are the contacts of all SeedsFound events.
 	foundSeeds []wire.Contact
-	// localTimeout is the reply timeout in the client's region according to the name server's delay, or 0.
-	localTimeout time.Duration
+	// resolveDelay is the time that the name server took, if that is the client's first measure of its link, or 0.
+	resolveDelay time.Duration
+	// regionProbeCount requests have followed the later referrals of far seeds.
+	regionProbeCount int
 
 	search *search
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.

@@ -18,6 +18,8 @@ const (
 	equidistantCount = 2
 	// maxCandidateCount requests in a slotListLifetime look for a nearer region. A slow access network wastes them.
 	maxCandidateCount = 2 * equidistantCount
+	// typicalAccessDelay is what a wireless LAN adds to a round trip.
+	typicalAccessDelay = 10 * time.Millisecond
 	// maxOutlierCount contacts of a referral may seem far because the referrer has not measured them well.
 	maxOutlierCount = 1
 )
@@ -176,21 +178,28 @@ func (m *Memory) checkSilence(peer wire.Contact, age time.Duration) (isSilent bo
 // from its access network, and over minExcess farther than its nearest. If the referrer is far, only those can be near
 // the client.
 func listEquidistant(answer Answered, minExcess time.Duration) (contacts []wire.Contact) {
-	remaining := slices.Clone(answer.RoundTrips)
-	for range equidistantCount {
-		best := -1
-		for index, roundTrip := range remaining {
-			difference := answer.RoundTrip - roundTrip
-			isEquidistant := difference > -routing.NearMargin/4 && difference < 2*routing.NearMargin
-			if isEquidistant && roundTrip > slices.Min(answer.RoundTrips)+minExcess &&
-				(best < 0 || roundTrip > remaining[best]+routing.NearMargin/4) {
-				best = index
-			}
+	if len(answer.RoundTrips) == 0 {
+		return nil
+	}
+	nearest := slices.Min(answer.RoundTrips)
+	accessDelay := typicalAccessDelay
+	if answer.resolveDelay > 0 {
+		accessDelay = max(answer.resolveDelay-nearest, 0)
+	}
+	var indexes []int
+	for index, roundTrip := range answer.RoundTrips {
+		difference := answer.RoundTrip - roundTrip
+		if difference > -routing.NearMargin/4 && difference < 2*routing.NearMargin && roundTrip > nearest+minExcess {
+			indexes = append(indexes, index)
 		}
-		if best >= 0 {
-			contacts = append(contacts, answer.Contacts[best])
-			remaining[best] = 0
-		}
+	}
+	// Contacts that differ only by jitter keep their order, in which holders come first.
+	computeError := func(index int) time.Duration {
+		return (answer.RoundTrip - accessDelay - answer.RoundTrips[index]).Abs() / (routing.NearMargin / 4)
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(computeError(a), computeError(b)) })
+	for _, index := range indexes[:min(len(indexes), equidistantCount)] {
+		contacts = append(contacts, answer.Contacts[index])
 	}
 	return contacts
 }

@@ -104,6 +104,10 @@ func TestResolvedNumberStartsAWholeWaveAfterAWaveTowardItsTile(t *testing.T) {
 	trace := startReferralTrace(byOldNumber, twoRegionsMs)
 	requireCells(t, "tile", trace.answerQuery(80, 0, 20, wire.ReferralOwners, false), 21, 22, 23, 24)
 	requireCells(t, "block", trace.answerQuery(84, 1, 40, wire.ReferralOwners, true), 41, 42, 43, 44)
+
+	trace = startReferralTrace(byOldNumber, twoRegionsMs)
+	trace.answerQuery(80, 0, 20, wire.ReferralOwners, false)
+	requireCells(t, "far resolver", trace.answerQuery(150, 1, 40, wire.ReferralOwners, true), 41)
 }
 
 func TestSearchesDoNotWidenWhileTheClientFillsItsLink(t *testing.T) {

@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -75,7 +74,10 @@ func (l *Lookup) findAnswerDueTime(now time.Time) (dueTime time.Time) {
 	if l.config.LateSeedCount > 0 {
 		// The nearest seed that has answered may itself be far.
 		nearTimeout := l.config.Memory.GetNearTimeout()
-		timeout = max(timeout, min(nearTimeout, cmp.Or(l.localTimeout, nearTimeout))+FarSeedDelay*3/4)
+		if l.resolveDelay > 0 {
+			nearTimeout = min(nearTimeout, computeReplyTimeout(max(l.resolveDelay, initialRoundTrip/2)))
+		}
+		timeout = max(timeout, nearTimeout+FarSeedDelay*3/4)
 	}
 	for _, query := range l.queries {
 		if !query.isAnswered && now.Sub(query.sendTime) < timeout {

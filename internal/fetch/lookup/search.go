@@ -110,7 +110,6 @@ func (s *search) addPath(seeds []wire.Contact) *path {
 // it. Peers can be asked again, and those already asked share the weight of one seed.
 func (s *search) retarget(resolver *candidate, seeds []wire.Contact) {
 	s.paths, s.followed, s.queryCount, s.followedCount = nil, nil, 0, 0
-	s.referralWave = 0 // A wave toward the tile does not make the referral of resolver a late one.
 	s.addPath(seeds)
 	previous := newChildPath(s.paths[0], wire.ReferralRoute)
 	for _, known := range s.candidates {
