@@ -151,7 +151,8 @@ func (m *fieldMesh) logRows() {
 			sum += latency
 		}
 		m.t.Logf("%-36s %4d fetches, mean %d ms, p50 %v, p90 %v, p97 %v, p99 %v, %.1f requests", name, count,
-			sum.Milliseconds()/int64(count), sorted[count/2], sorted[count*9/10], sorted[count*97/100], sorted[count*99/100],
+			sum.Milliseconds()/int64(count),
+			sorted[count/2], sorted[count*9/10], sorted[count*97/100], sorted[count*99/100],
 			float64(m.rows[name].requestCount)/float64(count))
 	}
 }

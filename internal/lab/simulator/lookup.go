@@ -63,7 +63,8 @@ func (s *snapshot) buildMemory(client simulatedClient) *lookup.Memory {
 	for _, referrer := range client.referrers {
 		earlier := lookup.New(lookup.Config{
 			Seeds: []wire.Contact{referrer.Contact}, Directory: routing.NewContactCache(nil), Memory: memory,
-			ReadWallClock: func() time.Time { return convertTime(0) }, IsExcluded: func(wire.Contact) bool { return false },
+			ReadWallClock: func() time.Time { return convertTime(0) },
+			IsExcluded:    func(wire.Contact) bool { return false },
 		})
 		actions, _ := earlier.Step(convertTime(0), lookup.Timeout{})
 		answer := lookup.Answered{
@@ -83,7 +84,9 @@ func listRoundTrips(contacts []wire.Contact) []time.Duration {
 func (s *snapshot) newLookup(class string, client simulatedClient, answerTime time.Duration) *simulatedLookup {
 	halfCount, half := len(s.records)/2, s.random.IntN(2)
 	block, tile := s.records[half*halfCount+s.random.IntN(halfCount)], s.records[(1-half)*halfCount+s.random.IntN(halfCount)]
-	l := &simulatedLookup{ContactCache: client.contacts, snapshot: s, answerTime: answerTime, block: block, target: tile.position}
+	l := &simulatedLookup{
+		ContactCache: client.contacts, snapshot: s, answerTime: answerTime, block: block, target: tile.position,
+	}
 	key := content.Key{Kind: content.KindBody}
 	switch class {
 	case classHash:

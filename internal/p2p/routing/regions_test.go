@@ -38,7 +38,8 @@ func TestReferralGainsTwoContactsOfEachFarRegion(t *testing.T) {
 		"no room":            {nil, 0, nil},
 	} {
 		var indexes []int
-		for _, added := range table.AddFarRegions(slices.Clone(contacts[:2]), 0, test.slotBlock, test.maxCount, startTime)[2:] {
+		referral := table.AddFarRegions(slices.Clone(contacts[:2]), 0, test.slotBlock, test.maxCount, startTime)
+		for _, added := range referral[2:] {
 			indexes = append(indexes, slices.Index(contacts, added))
 		}
 		if !slices.Equal(indexes, test.expectedIndexes) {
