@@ -20,8 +20,8 @@ import (
 const (
 	// goodputRecoveryTime of the initial rate follows the last level.
 	goodputRecoveryTime = 25 * time.Second
-	// goodputShardRate fetches per second that all wait for their timeout fit in 20,000 file descriptors.
-	goodputShardRate = 400
+	// One replay keeps up with goodputShardRate fetches per second that all wait for their timeout.
+	goodputShardRate = 200
 )
 
 // goodputRun holds the flags of the goodput scenario.
