@@ -35,6 +35,12 @@ func (l *Lookup) isResolvingSeeds() bool {
 		l.search.isFirst && l.search.waveCount == 1
 }
 
+// suspectsOutage reports whether contacts that have recently answered the client are all silent. They do not all
+// leave at once, so the seeds are probably silent too, and every waiting client would ask each of them.
+func (l *Lookup) suspectsOutage() bool {
+	return l.config.Memory.HasAnswer() && !l.hasAnswer && l.config.LateSeedCount == 0 && !l.config.IsEndless
+}
+
 // addFoundSeeds asks contacts at once if no peer has answered, so that a
 // directory of departed nodes costs no timeout. Otherwise they join later waves.
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
@@ -51,6 +57,11 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	}
 	if l.search.waveCount == 0 {
 		l.search.followed, l.search.nextWaveTime = added, now
+		return
+	}
+	if l.suspectsOutage() {
+		askedCount := len(l.foundSeeds) - len(contacts)
+		l.askPeers(now, l.search.takeSeveral(added, minRoundTokens-askedCount), l.getCause())
 		return
 	}
 	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), 1+spareSeedCount

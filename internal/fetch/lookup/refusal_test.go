@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -91,5 +92,34 @@ func TestPeerThatHasRefusedIsAskedAgainAfterAnAnswer(t *testing.T) {
 	}
 	if tested.IsOverloaded(time.Now()) {
 		t.Error("IsOverloaded is true after an answer")
+	}
+}
+
+func TestSilenceOfContactsThatHaveAnsweredCostsTwoSeeds(t *testing.T) {
+	countQueries := func(seedCount int) (count int) {
+		memory := new(Memory)
+		runLookup(memory, buildRedirect)
+		memory.Budget = retry.Budget{}
+		now := time.Unix(100, 0)
+		tested := New(Config{
+			Key: content.Key{Kind: content.KindBody, Reference: content.ByNumber(1)}, Directory: new(endlessDirectory),
+			Memory: memory, ReadWallClock: time.Now, IsExcluded: func(wire.Contact) bool { return false },
+		})
+		for step := range 2000 {
+			var event Event = Timeout{}
+			if step > 60 && step <= 60+seedCount {
+				event = SeedsFound{Contacts: []wire.Contact{newContact(step)}}
+			}
+			actions, _ := tested.Step(now.Add(time.Duration(step)*5*time.Millisecond), event)
+			for _, action := range actions {
+				if _, isAsk := action.(Ask); isAsk {
+					count++
+				}
+			}
+		}
+		return count
+	}
+	if extraCount := countQueries(8) - countQueries(0); extraCount > 3 {
+		t.Errorf("8 seeds caused %d further requests, expected 2, and at most 1 for the jitter of the rounds", extraCount)
 	}
 }
