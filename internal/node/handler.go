@@ -195,7 +195,8 @@ func (h *handler) handleGet(request *transport.Request, message *wire.Get) {
 	// The longest backlog marks a hot block, whose readers need the redirects that shedding would withhold.
 	isBusy := reply.Availability == wire.AvailabilityBusy && reply.GetBacklog() < wire.MaxBacklog
 	if isBusy || reply.UplinkRate > 0 {
-		h.endpoint.ObserveRead(request.From, isBusy)
+		// A mostly idle uplink also refuses reads that coincide, and its readers need the alternatives that it names.
+		h.endpoint.ObserveRead(request.From, isBusy && !h.uplink.HasSpareCapacity())
 	}
 	if reply.Availability != wire.AvailabilityHeld {
 		h.prober.ObserveReferral()

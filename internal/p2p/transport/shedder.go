@@ -36,6 +36,8 @@ const (
 	delayHalfLife = 500 * time.Millisecond
 	// The mean includes delayPriorCount delays of 0, and so decays within 2 s without requests.
 	delayPriorCount = 0.15
+	// A delay of pauseDelay is that of a ping which has waited for a paused process, and shows no load.
+	pauseDelay = 2 * time.Second
 	// staleDelay stands for the requests that a queue has dropped at once.
 	staleDelay = 250 * time.Millisecond
 
@@ -107,7 +109,9 @@ func computeAdmittedShare(delaySeconds float64) float64 {
 func (s *shedder) observeDelay(delay time.Duration, now time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.delays.addSample(min(delay, maxRequestAge).Seconds(), now)
+	if delay < pauseDelay {
+		s.delays.addSample(min(delay, maxRequestAge).Seconds(), now)
+	}
 	s.spentCredit = max(0, s.spentCredit-servedCredit)
 }
 
