@@ -424,7 +424,7 @@ headers were costly. All of Zstandard is 1.5%.
 
 ### A cheaper emulator
 
-Moving the link's waits from the nodes to the clients [did not lower the sum](link-wakeups.md).
+Moving the link's waits from the nodes to the clients [lowered the sum only with a driver](link-wakeups.md).
 
 ### Memory
 
@@ -434,3 +434,89 @@ the other 20. A slot may take 26 MiB, which alone puts a node near 100 MB. Lower
 blocks from all of its nodes at once, so it stayed. An entry node's cache of 128 MiB got as much headroom again from the
 collector, and now counts as static data: the largest node went from 265 to 189 MB, under a shorter load. **Volunteers
 still miss the 100 MB:** their median is 84 and their maximum 112.
+
+## Counting causes
+
+The profile is flat, so this round counted events. **Both targets are still missed:** 17 ms in `production`, and 4.2 in `peak`.
+
+### Before and after
+
+Two meshes of `production --nodes 48 --blocks 256 --empty-blocks 0 --fast-blocks 32 --duration 110s --churn 0` ran at once on 4 cores of a busy host, 5 times. One had a039b179, and the other
+that commit without this section's first four changes and [the lab's](link-wakeups.md#a-driver-and-envelopes). No fetch failed or was wrong.
+
+| | Without | With |
+| --- | --- | --- |
+| CPU per fetch, ms | 34.1, 35.7, 34.6, 31.5, 34.6 | 33.4, 33.6, 31.6, 27.8, 31.6 |
+| p50, ms | 218, 215, 220, 216, 211 | 217, 220, 217, 221, 215 |
+| p99, ms | 4,048, 4,306, 4,428, 4,211, 4,561 | 4,168, 4,331, 4,592, 4,051, 4,052 |
+
+That is 2 to 12% less, most of it the lab's. The last two pairs were also counted, for 40 s before the fault:
+
+| Per fetch | Nodes, without | With | Clients, without | With | The least, and why |
+| --- | --- | --- | --- | --- | --- |
+| Sleeps of a thread | 182, 173 | 153, 142 | 211, 198 | 235, 224 | About 20 on each side: 8.5 requests, and a dozen bursts of 15 ms |
+| System calls | 646, 621 | 510, 481 | 909, 844 | 803, 775 | 3 for each of those: wait, receive, send |
+| Of those, `sendmsg` | 67, 63 | 54, 51 | 26, 26 | 26, 25 | 20 in nodes, and 8.5 in clients |
+| Settings of the emulator's timer | 64, 59 | 23, 20 | 0 | 33, 33 | None on a real link |
+| Page faults | 171, 137 | 133, 124 | 28, 18 | 8, 19 | 0 |
+| Allocated, kB | 1,748, 1,629 | 1,419, 1,411 | 1,444, 1,433 | 1,276, 1,288 | 0 in nodes, and the piece in clients |
+
+At 29 fetches/s the clients' 1,000 ticks per second remove no sleeps, and they take over the nodes' waits. Of 96 UDP writes per fetch in an earlier count, 28 went to native clients and 6 came from them,
+28 were those of pages, and 34 were between nodes. A mesh this small also stores each new block on a quarter of its nodes.
+
+### Changes in the product
+
+Microbenchmarks on one core of a busy host, 3 times each. No scenario can show one of them alone.
+
+| Change | Before | After |
+| --- | --- | --- |
+| A range from the disk is read into its reply (306 kB with parity, `BenchmarkRangeFromDisk`) | 136 to 160 µs, 935 kB allocated | 61 to 141 µs, 315 kB |
+| A relayed segment is checked in a pooled buffer (one block, `BenchmarkCanRelaySegment`) | 1.8 to 4.8 ms, 4.2 MB | 0.6 to 1.8 ms, none |
+| Files open with `O_NONBLOCK`, which spares package os 4 calls of `fcntl` (`BenchmarkGet`, 600 bytes) | 12.4 to 15.8 µs | 11.0 to 11.5 µs |
+| The buffer of a gateway's response doubles, where `append` added a quarter | 19% of the clients' allocated bytes | Their total fell by 11% |
+| `UDP_GRO` is set at the first read | 14% of a replay on a cluster | Not measured |
+
+The last was invisible on a development host. For a host's only IPv6 socket, that option and the later `close` switch a static key of the kernel, which patches its code and interrupts every CPU.
+Any other such socket on the host hides that. A lab client replaces its first socket unread, so it no longer pays; a real wallet still does, but no longer before its first request.
+
+### Why `perf` shows less than the counters
+
+An [earlier run](#at-full-size) of `peak` counted 7.0 ms in the nodes, where `perf` saw 4.2 to 4.7. A process that only receives a datagram every 2 ms from another core was charged 85 and 141 µs for each, and
+`perf` saw 33 and 44 of them. The probable cause is that the kernel charges from the wakeup on, while the virtual core is still leaving its idle state. With 47 wakeups per fetch, 50 µs each would explain the gap.
+So an idle virtual machine overstates what a busy one needs. That was not confirmed in a mesh.
+
+### Considered and not built
+
+| Idea | Bound from the profile | Why not |
+| --- | --- | --- |
+| A timerfd for the uplink's pacer | 2% of the nodes | A saturated runtime polls descriptors only every 10 ms, and the pacer saves up only 8 |
+| A pooled buffer for a holder's first read of a whole record | 1.5% | It passes through 7 functions, and a retained byte would be a wrong one |
+| Replies as lists of slices, so that parity copies nothing | 1% | Too small for a new interface of the uplink |
+| Offloads on the TUN device of pages | 3% of the clients, estimated | Only `wifi` has several packets in a tick |
+| Longer runs between nodes | 3% of the nodes, estimated | It changes what a fill's estimator sees |
+| Twice the heap between collections | 4% of the nodes | 10 MB more, at a limit of 100 |
+| Faster Keccak, X25519 or AES-GCM | At most 5% each, in nodes or clients | They already run in assembly |
+| A cheaper comparison with the source | 1.3 ms to generate and 1.8 to encode a new large body (`BenchmarkFirstComparison`) | It is under 1 ms per fetch, and independence from the client is its purpose |
+
+### What remains
+
+Go's profiles of be72d507 on 4,180 nodes and 20 machines, with native clients and envelopes, at 10 client requests per fetch. The nodes took 12.8 ms, and the replays 8.5 without their comparisons.
+The nodes' profile has only 2,505 samples. The last row is the machines' own count.
+
+| ms per fetch | Measured | Roofline | What stands in the way |
+| --- | --- | --- | --- |
+| Nodes: the scheduler and its waits | 2.9 | | One wakeup for each request, reply, burst and timer, on cold caches |
+| Nodes: receiving, decrypting and answering requests | 4.2 | | 14 requests, of which 4 are pings and time requests between nodes |
+| Nodes: sending payloads, and reading them | 1.1 | | A wakeup for each burst. Longer bursts overflow queues of 50 ms |
+| Nodes: probes, fills, repair, collections and the rest | 3.5 | 0 | Background work |
+| Nodes: the emulator's timer, with the writes that it makes | 1.1 | | The lab's, apart from the writes |
+| Clients: verification, signatures and key agreement | 1.5 | | |
+| Clients: lookups, transfers, the scheduler and collections | 4.6 | | The transfer engine takes a step for each datagram |
+| Clients: `UDP_GRO` | 1.3 | 0 | Removed since |
+| Clients: the emulator | 1.1 | 0 | The lab's |
+| **Nodes and clients** | **21.3** | **7.4** | |
+| Tunnels and tools | 6.1 | | 8.7 without envelopes, in a run of another commit at half the rate |
+
+The roofline is the bare exchange between mostly idle processes: 0.7 ms for each of 10 requests, and 0.4 for the bytes. With one request it would be 1.1 ms.
+**For `peak`, 8 such exchanges take 5.6 ms, which is above its target of 4.2.** It needs fewer requests, and those [cost 117 ms at the p99](#fewer-messages). On 100 nodes it took 5.0 + 3.3 ms.
+In `production`, a third of the fetches are those of pages, which add QUIC, TLS, a proxy and TCP through a TUN device. They take over half of the clients' time, in code that a real page does not run.
