@@ -19,7 +19,7 @@ import { QueryBuilder } from './mesh/query.js';
 import { SessionSet } from './mesh/sessions.js';
 import { raceSignal, runWithTimeout } from './mesh/timeout.js';
 import { decideCheckpoint, decideFreshCheckpoint, MIN_WITNESS_COUNT, refreshPiece } from './mesh/verdict.js';
-import { CheckpointTracker } from './mesh/view.js';
+import { CheckpointTracker, type View } from './mesh/view.js';
 import { WitnessCollector } from './mesh/witnesses.js';
 import { type Network, parseAddress, parseChoice, parseHash, parseInteger, parseNetwork } from './network.js';
 import { SavedState, type StateStorage } from './storage.js';
@@ -103,7 +103,7 @@ export class NuvolaClient {
   readonly #heads: HeadFollower;
   readonly #buckets = new BucketReader({
     client: this,
-    getView: () => this.#checkpoints.getView(),
+    getView: () => this.#getLeasedView(),
     fetchKey: (key, options) => this.#fetchKey(this.#anchor, { ...key, anchor: this.#anchor }, options),
     runQuery: (buildQuery, { signal, onTrace }) => this.#runQuery(buildQuery({
       anchor: this.#anchor, leases: this.#leases, timeoutMs: this.#timeoutMs, onTrace,
@@ -151,8 +151,7 @@ export class NuvolaClient {
       runQuery: (query, signal) => this.#runOperation(query, signal),
     });
     this.#heads = new HeadFollower({
-      // A head that was verified under a lease is no longer current once that has expired.
-      getView: () => (this.#leases?.tracker.checkExpiry() ? undefined : this.#checkpoints.getView()),
+      getView: () => this.#getLeasedView(),
       fetchHeader: (block, signal) => {
         if (typeof block === 'number') return this.#fetchNumber({ kind: 'header' }, block, { signal });
         return block === 'latest' ? this.#fetchLatest({ kind: 'header' }, { signal }) : this.#fetchKey(this.#anchor, { kind: 'header', block }, { signal });
@@ -330,6 +329,11 @@ export class NuvolaClient {
       if (source && !this.#hasCurrentSigners(source)) return this.#fetchLatest(type, options);
       if (piece) return piece;
     }
+  }
+
+  /** A head or a run root that was verified under a lease counts for nothing once that has expired. */
+  #getLeasedView(): View | undefined {
+    return this.#leases?.tracker.checkExpiry() ? undefined : this.#checkpoints.getView();
   }
 
   /** Reports whether the signers of `checkpoint` are neither revoked nor past the expiry of their lease. */

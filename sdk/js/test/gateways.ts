@@ -71,7 +71,7 @@ function buildIndex(entries: Buffer[], target: Buffer, minDepth: number, depth =
 }
 
 /** A set of one key: the network file's, or its successor with `seed`. */
-function createSigner(seed?: number): { appendSignature: (domain: string, body: Buffer, context?: Buffer) => Buffer; leaseFields: LeaseFields } {
+export function createSigner(seed?: number): { appendSignature: (domain: string, body: Buffer, context?: Buffer) => Buffer; leaseFields: LeaseFields } {
   const encodeSet = (key: Buffer): Buffer => Buffer.concat([Buffer.of(1, 1), ed25519.getPublicKey(key)]);
   const computeSetId = (key: Buffer): Buffer => hashParts(Buffer.from('nuvola signer set\n'), NETWORK_ID, encodeSet(key));
   const key = seed === undefined ? SIGNER_KEY : Buffer.alloc(32, seed);
