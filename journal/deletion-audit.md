@@ -56,3 +56,18 @@ A new audit of the pruned node passed from the mesh's bytes, and `import-history
 
 One step failed. After the lease had expired, blocks outside the state's 32 recent tiles were unchecked, because a client refuses any tile without the signers. The fake mesh had hidden that.
 The audit now fetches such tiles as a node does, and compares them with the state: `TestAuditFetchesOldTilesUnderExpiredLease`.
+
+## A real geth under churn
+
+One run of [the guide](../docs/full-nodes.md), without `--rehearsal`. geth had 98,301 blocks, the first 8,300 with two transactions each. 48 node processes had addresses in 48 public subnets, inside one network namespace.
+Every 40 s one was killed, erased and replaced, which is 190% an hour.
+
+| Step | Result |
+| --- | --- |
+| A forwarding bridge publishes 0-7999 | 44 s, of which about 20 read the hashes |
+| Deletion audit of 0-8191 | Fails, and names 8000-8191 |
+| The same with `--republish` | Passes in 24 s with 14 to 16 copies, and prints the block to prune through |
+| Once from the stored verdict, and 3 times from none | All pass |
+| `geth prune-history` with that value | geth refuses the receipts of block 256, and `nuvola rpc` gives the JSON that geth gave before |
+| `export`, and `import-history` into an empty geth | That geth gives the same bytes for those receipts |
+| `monitor --once` | Exits 1, and lists ranges from 8192 on, which nobody had published |

@@ -30,6 +30,8 @@ Six meshes ran concurrently on an otherwise idle 32-core AMD EPYC virtual machin
 
 ## Choice
 
+Old blocks have since moved to [forwarding](forwarding.md), which the bridge directs. The following still holds for new ones.
+
 Direct placement. It saves a new block in less than half the time, gives every record its 16 copies, spares the
 volunteers' uplinks, and gives the bridge a proof of each copy. With gossip the bridge knows of only 4.
 

@@ -81,8 +81,10 @@ The price is that such a record waits up to 30 s before this holder repairs or r
 
 ## Open
 
-- **A new node still fills at the pace of repair,** which spreads saved records over 5 minutes whatever their size. By calculation that is 10 MB/s for 3 GB, and 33 MB/s for 10 GB. Whether a lower ceiling exists was not measured:
-  `BenchmarkJoiningNode` has only run with small stores. A shorter period for joins would make churn burstier, and needs a run at full size.
+- **A new node still fills at the pace of repair,** which spreads saved records over 5 minutes whatever their size. By calculation that is 10 MB/s for 3 GB, and 33 MB/s for 10 GB.
+  The period is not the only limit. With 2 s in its place, a node that joined 16 others on `reference` links got 50 MB in its first 3 s, and then 3 MB/s, in one run.
+  Probably the few holders that are closest to most records were then the only senders, because the standbys wait 20 to 80 s.
+  32 MB/s would need all 16 uplinks full for the least urgent copies of the mesh, at each join, so both delays stay.
 - `scenario idle --nodes 70 --blocks 500 --block-size 5kB --duration 48s` missed only its memory limit in one run: 38 MB against 30, with 1.5 exchanges a second and 0.21% of a core.
   The state of 120 records is under 0.1 MB by calculation. [Earlier runs](idle-memory.md) found most of it in pages of the executable; this one was not broken down.
 - An idle node plans all of its records every 2 minutes, and its passes are tried every second, in a wakeup that it shares with other timers.

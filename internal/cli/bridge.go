@@ -37,8 +37,10 @@ needs --expected-nodes.`,
 	ranges := units.RangeList{{Last: units.NoLastBlock}}
 	command.Flags().Var(&ranges, "range", "inclusive range of blocks to publish, or several with commas; A- follows the source from block A")
 	command.Flags().Var(&config.Part, "part", "publish part I, or parts I-J, of N equal parts of the ID space, counted from 0")
-	command.Flags().BoolVar(&config.Forwards, "forward", true, "send 2 copies of each old block, and let their owners pass it on; false sends every copy")
-	command.Flags().StringSliceVar(&config.PeerURLs, "peers", nil, "trusted `URLS` of --metrics-listen of the bridges that share --range, with commas")
+	command.Flags().BoolVar(&config.Forwards, "forward", true,
+		"send 2 copies of each old block, and let their owners pass it on; false sends every copy")
+	command.Flags().StringSliceVar(&config.PeerURLs, "peers", nil,
+		"trusted `URLS` of --metrics-listen of the bridges that share --range, with commas")
 	addDirectoryFlag(command, &config.DataDirectory, "data-dir", "", "directory of the bridge's cursor")
 	addExpectedNodesFlag(command, &config.ExpectedNodeCount)
 	addMetricsFlag(command, &config.MetricsListen, "none")

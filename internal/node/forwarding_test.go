@@ -19,7 +19,9 @@ import (
 )
 
 // offerForwardable places items on owner as a bridge does on a forwarder.
-func offerForwardable(t *testing.T, mesh *testmesh.Mesh, owner *testmesh.Node, history *testmesh.Ledger, items []replication.Item) replication.Result {
+func offerForwardable(
+	t *testing.T, mesh *testmesh.Mesh, owner *testmesh.Node, history *testmesh.Ledger, items []replication.Item,
+) replication.Result {
 	var qualified []replication.Item
 	for _, item := range items {
 		qualified = append(qualified, replication.QualifyItem(item, wire.OfferItem{IsForwardable: true}))
@@ -40,22 +42,27 @@ func TestNodeForwardsOnlyANewRecordOfItsSenderOnceToEachOwner(t *testing.T) {
 		forwarder := nodes[0]
 		testmesh.RequireEqual(t, "CanForward", offerForwardable(t, mesh, forwarder, history, items[:1]).CanForward, true)
 
-		isConfirmed, err := mesh.Requester.RequestForward(t.Context(), forwarder.Contact, nodes[1].Contact, []replication.Item{items[1], items[0]})
+		requested := []replication.Item{items[1], items[0]}
+		isConfirmed, err := mesh.Requester.RequestForward(t.Context(), forwarder.Contact, nodes[1].Contact, requested)
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "proofs of a missing and a stored record", isConfirmed, []bool{false, true})
 
 		requireRefusal := func(name string, requester *testmesh.Peer, asked *testmesh.Node, recipient wire.Contact) {
 			t.Helper()
-			if _, err := requester.RequestForward(t.Context(), asked.Contact, recipient, items[:1]); !errors.Is(err, replication.ErrNotForwarded) {
+			_, err := requester.RequestForward(t.Context(), asked.Contact, recipient, items[:1])
+			if !errors.Is(err, replication.ErrNotForwarded) {
 				t.Errorf("%s: got error %v, expected %v", name, err, replication.ErrNotForwarded)
 			}
 		}
-		stranger := mesh.StartPeer(testmesh.Script{OnStream: func(wire.Request, transport.Stream) { t.Error("the stranger got an offer") }})
+		stranger := mesh.StartPeer(testmesh.Script{OnStream: func(wire.Request, transport.Stream) {
+			t.Error("the stranger got an offer")
+		}})
 		requireRefusal("repeated recipient", mesh.Requester, forwarder, nodes[1].Contact)
 		requireRefusal("other sender", stranger, forwarder, nodes[2].Contact)
 		requireRefusal("distant node", mesh.Requester, forwarder, nodes[len(nodes)-1].Contact)
 		requireRefusal("unknown key", mesh.Requester, forwarder, stranger.Contact)
-		requireRefusal("owner's key at another address", mesh.Requester, forwarder, wire.NewContact(nodes[2].PublicKey, stranger.Address))
+		relocated := wire.NewContact(nodes[2].PublicKey, stranger.Address)
+		requireRefusal("owner's key at another address", mesh.Requester, forwarder, relocated)
 		offerForwardable(t, mesh, nodes[1], history, items[:1])
 		requireRefusal("record that was held", mesh.Requester, nodes[1], nodes[2].Contact)
 		testmesh.RequireEqual(t, "copies", testmesh.CountCopies(nodes, history.Records[0]), []int{2})
@@ -100,7 +107,7 @@ func TestNodeThatIsShortOfItsMonthlyUploadForwardsNothing(t *testing.T) {
 		testmesh.RequireEqual(t, "CanForward", offerForwardable(t, mesh, nodes[0], history, items[:1]).CanForward, false)
 		sent, _ := mesh.GetLinkCounters(nodes[0].Address.Addr())
 		if allowed := uplink.ComputeMaxUsage(limit, time.Now()).SentBytes; sent.OfferedBytes > allowed*3/4 {
-			t.Errorf("%d bytes were sent, expected a quarter of %d to remain for wallets and repair", sent.OfferedBytes, allowed)
+			t.Errorf("%d bytes were sent, expected a quarter of %d to remain", sent.OfferedBytes, allowed)
 		}
 	})
 }

@@ -17,7 +17,8 @@
 // Beside the files of package chain, the data directory has one cursor for each
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
 // A Selection adds -ranges-DIGEST and -part-I-J-of-N to that name.
-// A shared range also has shared-FIRST-LAST.json: {"version": 1, "job": TEXT, "states": BASE64}, with one byte for each unit.
+// A shared range also has shared-FIRST-LAST.json: {"version": 1, "job": TEXT, "states": BASE64},
+// with one byte for each unit.
 // The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
 // Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
 // Each file also has "crc32", the checksum of its other fields as compact JSON with sorted keys.

@@ -177,7 +177,8 @@ func (s *scheduler) startForward(recipient *peer, now time.Time) (started *trans
 // selectForwarder returns the least busy peer that can deliver the copy, or nil.
 func (a *copyAttempt) selectForwarder(now time.Time) (selected *peer) {
 	for _, chosen := range a.task.forwarders {
-		if a.isOwner && a.task.isForwarded && chosen.canForwardTo(a, now) && (selected == nil || chosen.peer.forwarder.byteCount < selected.forwarder.byteCount) {
+		isBetter := selected == nil || chosen.peer.forwarder.byteCount < selected.forwarder.byteCount
+		if isBetter && a.isOwner && a.task.isForwarded && chosen.canForwardTo(a, now) {
 			selected = chosen.peer
 		}
 	}

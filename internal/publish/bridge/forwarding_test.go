@@ -24,7 +24,9 @@ const (
 	forwardingImpersonating
 )
 
-func (f *fixture) RequestForward(ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item) ([]bool, error) {
+func (f *fixture) RequestForward(
+	ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item,
+) ([]bool, error) {
 	f.mutex.Lock()
 	node, state := *f.findNode(forwarder), f.state
 	for _, item := range items {
@@ -43,7 +45,8 @@ func (f *fixture) RequestForward(ctx context.Context, forwarder, recipient wire.
 	}
 	result, err := f.deliverItems(ctx, recipient, state, items)
 	for index := range isConfirmed {
-		isConfirmed[index] = node.forwarding == forwardingImpersonating || err == nil && result.Outcomes[index] == replication.OutcomeConfirmed
+		isDelivered := err == nil && result.Outcomes[index] == replication.OutcomeConfirmed
+		isConfirmed[index] = isDelivered || node.forwarding == forwardingImpersonating
 	}
 	return isConfirmed, nil
 }
@@ -57,7 +60,7 @@ func TestForwardingPlacesAllCopiesWhateverAThirdOfTheNodesDo(t *testing.T) {
 		maxDuration time.Duration
 		maxRank     int
 	}{
-		"nothing":         {func(*fakeNode) {}, 2, 5 * time.Second, 16},
+		"nothing":         {func(node *fakeNode) { node.forwarding = forwardingHonest }, 2, 5 * time.Second, 16},
 		"old release":     {func(node *fakeNode) { node.forwarding = forwardingUnsupported }, 3.5, 5 * time.Second, 16},
 		"refusal":         {func(node *fakeNode) { node.forwarding = forwardingRefused }, 5, 5 * time.Second, 16},
 		"stalled forward": {func(node *fakeNode) { node.forwarding = forwardingStalled }, 5, 40 * time.Second, 16},

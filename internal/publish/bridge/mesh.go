@@ -125,7 +125,9 @@ func (m *remoteMesh) OfferItems(ctx context.Context, peer wire.Contact, state *c
 }
 
 // RequestForward uses the connection of the first slot of forwarder.
-func (m *remoteMesh) RequestForward(ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item) ([]bool, error) {
+func (m *remoteMesh) RequestForward(
+	ctx context.Context, forwarder, recipient wire.Contact, items []replication.Item,
+) ([]bool, error) {
 	return m.senders[forwarder.Position%socketCount].RequestForward(ctx, forwarder, recipient, items)
 }
 

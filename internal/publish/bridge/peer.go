@@ -95,7 +95,9 @@ func (q *queue) removeBatch(maxByteCount int) (batch []*copyAttempt, byteCount i
 }
 
 // removeMatches returns the copies of the next offer among those that isMatch selects, and keeps the others in order.
-func (q *queue) removeMatches(maxByteCount int, isMatch func(*copyAttempt) bool) (batch []*copyAttempt, byteCount int) {
+func (q *queue) removeMatches(
+	maxByteCount int, isMatch func(*copyAttempt) bool,
+) (batch []*copyAttempt, byteCount int) {
 	var copies []*copyAttempt
 	var sizes []int
 	for index, attempt := range q.copies {

@@ -15,7 +15,7 @@ import (
 const (
 	// sliceCount gives a unit of a full window 512 blocks, which take a bridge about 10 s.
 	sliceCount = 128
-	// maxActiveRecords fills backfillMemoryBudget with ordinary blocks. More claims would only keep work from idle bridges.
+	// maxActiveRecords fills backfillMemoryBudget with ordinary blocks. More would keep work from idle bridges.
 	maxActiveRecords = 1024
 	// propagationDelay is the time in which a claim reaches the other bridges.
 	propagationDelay = 2 * time.Second
@@ -77,7 +77,8 @@ type activeUnit struct {
 
 func newSharedPlan(unitCount int, part units.Part) *sharedPlan {
 	return &sharedPlan{
-		part: part, states: make([]unitState, unitCount), claimTimes: make([]time.Time, unitCount), active: map[int]*activeUnit{},
+		part: part, states: make([]unitState, unitCount), claimTimes: make([]time.Time, unitCount),
+		active: map[int]*activeUnit{},
 	}
 }
 
@@ -103,7 +104,8 @@ func (p *sharedPlan) selectUnit(now time.Time) (selected int, exists bool) {
 		return 0, false
 	}
 	unitCount := uint64(len(p.states))
-	for index := scaleCount(unitCount, p.part.First, p.part.Count); index < scaleCount(unitCount, p.part.Last+1, p.part.Count); index++ {
+	end := scaleCount(unitCount, p.part.Last+1, p.part.Count)
+	for index := scaleCount(unitCount, p.part.First, p.part.Count); index < end; index++ {
 		if p.states[index] == 0 {
 			return int(index), true
 		}

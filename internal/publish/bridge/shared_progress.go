@@ -51,7 +51,8 @@ type sharedProgress struct {
 // checkPeers returns an error unless config can share its range with config.PeerURLs.
 func (c *Config) checkPeers() error {
 	for _, peerURL := range c.PeerURLs {
-		if parsed, err := url.Parse(peerURL); err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https"}, parsed.Scheme) {
+		parsed, err := url.Parse(peerURL)
+		if err != nil || parsed.Host == "" || !slices.Contains([]string{"http", "https"}, parsed.Scheme) {
 			return fmt.Errorf("peer %q is invalid: expected http://HOST:PORT of a bridge's --metrics-listen", peerURL)
 		}
 	}
@@ -75,8 +76,8 @@ func (b *bridge) openSharedProgress(directory string) {
 	b.Part = units.Part{}
 	name := fmt.Sprintf("%v%s", b.getRange(), b.formatName())
 	b.shared = &sharedProgress{
-		layout: layout, job: fmt.Sprintf("%x/%s", b.Network.ID[:], name), path: filepath.Join(directory, "shared-"+name+".json"),
-		plan: newSharedPlan(layout.countUnits(), part),
+		layout: layout, job: fmt.Sprintf("%x/%s", b.Network.ID[:], name),
+		path: filepath.Join(directory, "shared-"+name+".json"), plan: newSharedPlan(layout.countUnits(), part),
 	}
 	var stored sharedDocument
 	exists, err := readDocument(b.shared.path, &stored, &stored.Version)
@@ -101,7 +102,8 @@ func (s *sharedProgress) getDocument() sharedDocument {
 }
 
 func (s *sharedProgress) mergeDocument(document sharedDocument) error {
-	if unitCount := s.layout.countUnits(); document.Version != documentVersion || document.Job != s.job || len(document.States) != unitCount {
+	unitCount := s.layout.countUnits()
+	if document.Version != documentVersion || document.Job != s.job || len(document.States) != unitCount {
 		return fmt.Errorf("progress has version %d and %d units of %.120q, expected version %d and %d units of %q",
 			document.Version, len(document.States), document.Job, documentVersion, unitCount, s.job)
 	}

@@ -138,7 +138,10 @@ func TestSlowMeshMakesNoBridgeRepeatAUnit(t *testing.T) {
 		const blockCount = 300
 		g := &bridgeGroup{fixture: newFixture(t, 20, synthetic.Config{BlockCount: blockCount}), size: 3}
 		g.resumeTime = time.Now().Add(20 * time.Second)
-		results := []func() error{g.startMember(0, 0, time.Minute), g.startMember(1, 0, time.Minute), g.startMember(2, 0, time.Minute)}
+		var results []func() error
+		for index := range g.size {
+			results = append(results, g.startMember(index, 0, time.Minute))
+		}
 		for _, waitForResult := range results {
 			if err := waitForResult(); err != nil {
 				t.Fatal(err)

@@ -102,7 +102,9 @@ func (s *scheduler) startTransfer(owner *peer, level priority, now time.Time) *t
 	return started
 }
 
-func (s *scheduler) addTransfer(owner *peer, level priority, copies []*copyAttempt, byteCount int, now time.Time) *transfer {
+func (s *scheduler) addTransfer(
+	owner *peer, level priority, copies []*copyAttempt, byteCount int, now time.Time,
+) *transfer {
 	started := &transfer{peer: owner, priority: level, copies: copies, byteCount: byteCount, startTime: now}
 	for _, attempt := range copies {
 		started.items = append(started.items, replication.QualifyItem(attempt.task.item, attempt.ranking))

@@ -12,9 +12,11 @@ import (
 // ErrNotForwarded means that a forwarder relayed no confirmation. Either node may be at fault.
 var ErrNotForwarded = errors.New("the forwarder relayed no confirmation")
 
-// RequestForward asks forwarder to offer items to recipient, and reports for each whether recipient has signed a correct
-// storage proof. It waits until ctx ends. The result proves neither a refusal by recipient, nor its address or status.
-func (s *Sender) RequestForward(ctx context.Context, forwarder, recipient wire.Contact, items []Item) ([]bool, error) {
+// RequestForward asks forwarder to offer items to recipient, and reports for each whether recipient has signed a
+// correct storage proof. It waits until ctx ends. The result proves no refusal by recipient, nor its address or status.
+func (s *Sender) RequestForward(
+	ctx context.Context, forwarder, recipient wire.Contact, items []Item,
+) ([]bool, error) {
 	request := &wire.Forward{Nonce: newNonce(), Recipient: recipient, Items: describeItems(items)}
 	stream, err := s.Streams.Open(ctx, forwarder, request)
 	if err != nil {
@@ -27,7 +29,7 @@ func (s *Sender) RequestForward(ctx context.Context, forwarder, recipient wire.C
 		return nil, err
 	}
 	if len(reply.IsOffered) != len(items) {
-		return nil, fmt.Errorf("%w: reply has %d entries for %d records", wire.ErrMalformed, len(reply.IsOffered), len(items))
+		return nil, fmt.Errorf("%w: %d entries for %d records", wire.ErrMalformed, len(reply.IsOffered), len(items))
 	}
 	if reply.Confirmation == nil {
 		return nil, ErrNotForwarded
@@ -40,7 +42,8 @@ func (s *Sender) RequestForward(ctx context.Context, forwarder, recipient wire.C
 			indexes = append(indexes, index)
 		}
 	}
-	result, err := checkConfirmation(s.NetworkID, recipient, newChallenge(request.Nonce, offered), reply.Confirmation, offered)
+	challenge := newChallenge(request.Nonce, offered)
+	result, err := checkConfirmation(s.NetworkID, recipient, challenge, reply.Confirmation, offered)
 	if err != nil {
 		return nil, err
 	}
