@@ -24,6 +24,8 @@ const (
 	lateWaitTime = 3 * time.Second
 	// Readers that together use over saturatedShare of the uplink are limited by it, and would take more.
 	saturatedShare = 0.7
+	// A wallet asks 4 holders, and sends credits to about usedOfferShare of them.
+	usedOfferShare = 0.4
 	// A session pins its record until it has been idle for sessionTimeout, which exceeds any round trip.
 	sessionTimeout = 2 * time.Second
 	// Beyond maxSessionCount sessions or maxPinnedSize bytes of records, the idlest session ends.
@@ -92,6 +94,12 @@ func (s *session) measureShare(now time.Time) (share float64, isMeasured bool) {
 	return 0, false
 }
 
+// mayGoUnused reports whether the session's reader probably has other holders. A crowd has too few, and shows in
+// refusals, or in a second read of the same record.
+func (s *session) mayGoUnused(requested read) bool {
+	return s.startTime.IsZero() && s.id != requested.id && s.share == 1 && requested.share == 1
+}
+
 // admission has the one rule by which a node refuses a read: the uplink's queue,
 // or what the sessions will add to it, would delay the read for too long. The queue
 // alone shows a burst a round trip too late, and receivers keep it short at any
@@ -126,8 +134,12 @@ func (a *admission) computeBacklog(requested read, now time.Time) (backlog time.
 		} else if usedShare > saturatedShare {
 			share = max(share, wire.ContendedShare)
 		}
+		demand := max(0, min(other.sendTime-other.requestedTime, time.Duration(share*float64(horizon)), ownTime))
+		if other.mayGoUnused(requested) {
+			demand = time.Duration(float64(demand) * usedOfferShare)
+		}
 		if other.address != requested.address { // A client orders its own reads.
-			demandByHost[wire.GetSenderKey(other.address)] += max(0, min(other.sendTime-other.requestedTime, time.Duration(share*float64(horizon)), ownTime))
+			demandByHost[wire.GetSenderKey(other.address)] += demand
 		}
 	}
 	for _, demand := range demandByHost {

@@ -96,3 +96,22 @@ func TestPinnedRecordsAreBoundedAndReleased(t *testing.T) {
 		t.Errorf("%d sessions outlive their timeout", len(a.sessions))
 	}
 }
+
+func TestOffersOfOtherRecordsCountOnlyInPart(t *testing.T) {
+	for name, test := range map[string]struct {
+		recordCount, expectedCount int
+	}{"one record": {1, 2}, "distinct records": {100, 4}} {
+		var a admission
+		admittedCount := 0
+		for index := range 100 {
+			requested := newRead(index, 1, 220*time.Millisecond)
+			requested.id = content.ID{byte(index % test.recordCount)}
+			if _, isAdmitted := a.admitRead(requested, epoch); isAdmitted {
+				admittedCount++
+			}
+		}
+		if admittedCount != test.expectedCount {
+			t.Errorf("%s: %d reads were admitted, expected %d", name, admittedCount, test.expectedCount)
+		}
+	}
+}
