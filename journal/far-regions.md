@@ -6,7 +6,7 @@ In `scenario production` with 30% down, the p99 of a native payload on `wifi` wa
 
 `go test ./client -v -run PayloadsOnFieldLinks -field-nodes 320 -field-wallets 800 -field-trace 650ms` has that scenario's regions, uplinks, seeds, block sizes and load in virtual time. It takes 5 minutes, most of them to start the mesh.
 
-**Refusals were a wrong guess.** A wave asks 4 holders. One with 5 or 20 Mbit/s refuses a large piece as soon as one or two other readers have been admitted, even if those go on to use other holders.
+**Refusals were not the main cause,** although [a larger mesh has more](#refusals-on-4180-nodes). A wave asks 4 holders. One with 5 or 20 Mbit/s refuses a large piece as soon as one or two other readers have been admitted, even if those go on to use other holders.
 In the 20 slow timelines that I read, 4 had a refusal, and another holder of the same wave answered each time. None lost a round trip. The slow fetches merely read larger pieces.
 
 **25 of the 27 slow fetches were in the two regions with one live seed or none,** and 20 in the region with 5% of the nodes. Most paid three far round trips. A client picks the contacts that are as far from the referrer as it is itself,
@@ -34,6 +34,37 @@ since three near round trips are shorter than one far one. Wallets needed no cha
 | 3 | All but the estimate | 207 | 412 | 495 | 521 | 483 | 10.2 |
 
 The bold changes were kept. A node without a slot has a slow uplink, and its status shows nothing else about that. The other three gained nothing measurable, and were one-line switches that were not committed.
+
+## A region with a quarter of the wallets and no seed
+
+One run of `scenario production` then showed no gain: 1.43 times the floor, with 62% of the slowest 1% new. It has no timelines, so I made the test harder, without knowing whether that matches the scenario: both seeds of a large region silent, all link classes, Zipf's law over the slot's blocks, and the load from the outage's first second.
+That version was not committed. The timelines showed two more causes.
+
+- Of two regions at 200 and 220 ms from a seed, a wallet always chose the farther, and the added contacts made sure that it was listed. The wallet now subtracts its access delay, which it takes from the name server's. A wrong delay only reorders plausible contacts.
+- Both near contacts of the first referral were often down. Up to 3 near contacts of the other seeds now follow, for a payload.
+
+| Variant; 2,100 fetches on `wifi`, in ms | p99 | New wallets without a seed, large region: mean; p90; requests | Small region: mean |
+| --- | --- | --- | --- |
+| Before this entry | 753 | 508; 685; 13.4 | 712 |
+| With the changes above, 2 runs | 640 and 666 | 470 and 501; 637 and 712; 13.3 and 13.6 | 553 and 530 |
+| And the access delay | 637 | 465; 633; 13.8 | 537 |
+| And the other seeds' contacts | 641 | 447; 587; 14.8 | 497 |
+| Instead, no claim of contention once a holder has accepted; not kept | 666 | 468; 666; 13.3 | 549 |
+
+## Refusals on 4,180 nodes
+
+With real processes, 43% of returning wallets' reads of slot blocks met a refusal, and 64% of new wallets', although the uplinks were nearly idle. For 400 to 650 kB on `wifi`, the median was 285 ms without a refusal, 314 with one and 496 with four.
+
+**Offers counted as readers.** A wallet asks 4 holders and uses under half. An offer of another record now counts 2/5 until its first range. Offers of the same record count fully: discounting them too took the median of a first crowd from 882 to 983 ms, in 4 crowds each.
+
+| The harder test, at 20% more load | Refused: slots; owners | p97; p99 on `wifi` |
+| --- | --- | --- |
+| Before | 14%; 21% | 551; 648 |
+| All offers count 2/5 | 7%; 9% | 493; 617 |
+| **Only those of other records** | 11%; 11% | 504; 612 |
+
+**Wallets also concentrate on few nodes (F540).** I first put all the refusals down to the offers, but 320 nodes refuse a third as many at a higher load. On 4,180, the share falls from 68% in a wallet's first fetch to 38% in its fourth.
+A seed names slot holders from its own table, which has 12 to 19 near ones for each slot in a large mesh, by calculation. Buckets also keep their first peers, which in a young mesh are probably the bootnodes; that was not measured. Neither is fixed.
 
 ## What stands in the way
 

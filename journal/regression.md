@@ -163,3 +163,12 @@ One run each at d41a95b7, on 32 cores that ran nothing else. No fetch failed or 
 | --- | --- |
 | `seed-outage` | New wallets after the fault: p99 400 ms, against a target of 600, at 8.9 requests per fetch |
 | `seed-load`, 6,000 wallets/s | No dropped request, p99 172 ms, at 7.0 requests per wallet |
+
+## Referrals to other regions
+
+One run each at eae8d7a5, on 32 cores that ran nothing else. No fetch failed or was wrong. They precede the choice of a region by the name server's delay, and the discount of unused offers.
+
+| Scenario | Result |
+| --- | --- |
+| `production` | Native payload p99 over its floor's: **1.43**, 1.17 and 1.09. 9.3 requests per fetch, and **1.57** bytes uploaded per verified byte. A new wallet's first header: **8.6** requests, p99 827 ms |
+| `peak --nodes 400 --blocks 1500 --churn 20% --duration 40s` | p50 92 and p99 322 ms, against 92 and 339 at 1eac9101. CPU per fetch **8.7** ms, against 8.3 |
