@@ -38,6 +38,9 @@ type session struct {
 func dialSession(
 	ctx context.Context, quicTransport *quic.Transport, referral gateway.Holder, firstPath string,
 ) (opened session, err error) {
+	// The library waits for the response to CONNECT regardless of ctx.
+	stopWatching := func() bool { return false }
+	defer func() { stopWatching() }()
 	dialer := webtransport.Transport{
 		QUICConfig: quicConfig,
 		// As with a browser's serverCertificateHashes, the hash replaces the chain of trust.
@@ -49,6 +52,9 @@ func dialSession(
 		}},
 		DialAddr: func(ctx context.Context, _ string, tlsConfig *tls.Config, config *quic.Config) (_ *quic.Conn, err error) {
 			opened.conn, err = quicTransport.DialEarly(ctx, net.UDPAddrFromAddrPort(referral.Address), tlsConfig, config)
+			if err == nil {
+				stopWatching = context.AfterFunc(ctx, opened.closeConnection)
+			}
 			return opened.conn, err
 		},
 	}
