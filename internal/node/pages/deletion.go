@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// A run replaces those that it contains only if each of samplePageCount random pages has minSampleHolderCount
-	// holders among its 8 closest owners. That leaves slack for nodes that are down or new.
-	samplePageCount      = 4
+	// A run replaces those that it contains only if each of samplePageCount pages has minSampleHolderCount
+	// holders among its 8 closest owners, of which one proves it. That leaves slack for nodes that are down or new.
+	samplePageCount      = 5
 	minSampleHolderCount = network.SavedCopies / 2
 	// scrubPeriod is the longest time between two reads of a page, as for records.
 	scrubPeriod = 14 * time.Hour
@@ -54,10 +54,21 @@ func (k *Keeper) expirePages(ctx context.Context) {
 	}
 }
 
-// isRunHeld reports whether the owners of a sample of the pages of root claim to hold them.
+// selectSample returns the page of root that a bridge places last, and random ones. They are the same in each review,
+// because a part of the run would eventually pass a repeated draw.
+func (k *Keeper) selectSample(root *commitment.RunRoot) []index.Prefix {
+	pageCount := index.CountFirstPages(root)
+	sample := []index.Prefix{index.GetFirstPage(root, pageCount-1)}
+	random := rand.New(rand.NewPCG(k.sampleSeed, computeTag(root)))
+	for range min(samplePageCount, pageCount) - 1 {
+		sample = append(sample, index.GetFirstPage(root, random.Uint64N(pageCount-1)))
+	}
+	return sample
+}
+
+// isRunHeld reports whether the owners of a sample of the pages of root hold them.
 func (k *Keeper) isRunHeld(ctx context.Context, root *commitment.RunRoot) bool {
-	for range min(samplePageCount, index.CountFirstPages(root)) {
-		prefix := index.GetFirstPage(root, rand.Uint64N(index.CountFirstPages(root)))
+	for _, prefix := range k.selectSample(root) {
 		page := &pagesync.Page{ID: content.PageID(root, prefix)}
 		var peers []pagesync.Peer
 		for _, contact := range k.node.LookUpPeers(ctx, page.ID.Position(), pagesync.MaxOwnerRank) {
@@ -68,7 +79,8 @@ func (k *Keeper) isRunHeld(ctx context.Context, root *commitment.RunRoot) bool {
 		view := pagesync.NewView(peers, k.node.Network.SubnetLimits)
 		view.CopyCount = network.SavedCopies
 		k.node.Placer.SurveyOwners(ctx, view, []*pagesync.Page{page})
-		if view.TakeCensus(page).HeldCount < minSampleHolderCount {
+		if view.TakeCensus(page).HeldCount < minSampleHolderCount ||
+			!k.node.Placer.FindProvenHolder(ctx, view, page, root, prefix) {
 			return false
 		}
 	}

@@ -51,6 +51,8 @@ type Keeper struct {
 
 	node      Node
 	bootEpoch uint32
+	// sampleSeed is secret, and selects the pages by which the node judges a run.
+	sampleSeed uint64
 	// expiredCount of the store's removed pages are no loss, because no peer should send them again.
 	expiredCount atomic.Uint64
 	// receivedCount advances with each new page.
@@ -65,7 +67,12 @@ type Keeper struct {
 // New returns a keeper with the roots that the store has.
 func New(node Node) *Keeper {
 	encoded, _ := node.Store.GetIndexPage(node.Store.NodeID())
-	return &Keeper{node: node, bootEpoch: rand.Uint32(), catalog: decodeCatalog(encoded, node.Signers.GetPolicy())}
+	return &Keeper{
+		node:       node,
+		bootEpoch:  rand.Uint32(),
+		sampleSeed: rand.Uint64(),
+		catalog:    decodeCatalog(encoded, node.Signers.GetPolicy()),
+	}
 }
 
 // Run keeps the roots and the pages complete until ctx ends.
