@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"hash/maphash"
 	"iter"
+	"math/bits"
 	"slices"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -114,15 +115,15 @@ func (v *View) ListDown() (down []wire.Contact) {
 	return down
 }
 
-// walkCandidates yields the peers that can own a page, closest first.
-func (v *View) walkCandidates(id content.ID) iter.Seq[*Peer] {
+// walkCandidates yields the peers that can own a page at position, closest first.
+func (v *View) walkCandidates(position uint64) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		getPosition := func(peerIndex int) uint64 { return v.peers[peerIndex].Position }
 		subnets := placement.SubnetCounter{Limits: v.limits}
 		rank := 0
-		for peerIndex := range placement.WalkClosest(len(v.peers), getPosition, id.Position()) {
+		for peerIndex := range placement.WalkClosest(len(v.peers), getPosition, position) {
 			peer := &v.peers[peerIndex]
-			if rank >= MaxOwnerRank && peer.Position^id.Position() > v.CoreRadius {
+			if rank >= MaxOwnerRank && peer.Position^position > v.CoreRadius {
 				return
 			}
 			if peer.IsDown || subnets.Admit(peer.Address.Addr()) {
@@ -139,19 +140,35 @@ func (v *View) walkCandidates(id content.ID) iter.Seq[*Peer] {
 
 // IsSelfCandidate reports whether the view's own node can own page id.
 func (v *View) IsSelfCandidate(id content.ID) bool {
-	for peer := range v.walkCandidates(id) {
+	for peer := range v.walkCandidates(id.Position()) {
 		if peer.IsSelf {
-			return true
+			return bits.Len64(peer.Position^id.Position()) <= v.measureReach(peer.Position)
 		}
 	}
 	return false
+}
+
+// measureReach returns the bit length of the greatest distance from position at which a node there can own a page.
+// A routing table has few of the nodes next to a farther page, so it would rank its own node among their first.
+func (v *View) measureReach(position uint64) (bitCount int) {
+	liveCount := 0
+	for peer := range v.walkCandidates(position) {
+		bitCount = bits.Len64(peer.Position ^ position)
+		if !peer.IsDown {
+			liveCount++
+		}
+	}
+	if liveCount < MaxOwnerRank {
+		return 64
+	}
+	return bitCount
 }
 
 // walkOwners yields the live owners of page with their states, closest first.
 func (v *View) walkOwners(page *Page) iter.Seq2[*Peer, answer] {
 	return func(yield func(*Peer, answer) bool) {
 		var liveCount, downCount int
-		for peer := range v.walkCandidates(page.ID) {
+		for peer := range v.walkCandidates(page.ID.Position()) {
 			isComplete := liveCount+downCount >= v.CopyCount && liveCount >= min(v.CopyCount, network.SavedCopies)
 			if isComplete && peer.Position^page.ID.Position() > v.CoreRadius {
 				return
@@ -213,7 +230,7 @@ func (v *View) forgetOutdated(page *Page) {
 		return
 	}
 	var current []answer
-	for peer := range v.walkCandidates(page.ID) {
+	for peer := range v.walkCandidates(page.ID.Position()) {
 		if state := page.getState(peer); !peer.IsSelf && (state == stateHeld || state == stateDeclined) {
 			current = append(current, peer.token|state)
 		}
