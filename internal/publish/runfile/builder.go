@@ -1,7 +1,7 @@
 // Package runfile builds the stored runs of the transaction index on disk, for a signer or a bridge.
 //
 // The directory index-runs has the sorted entries of a run in LEVEL-FIRST.entries, and what its owner has concluded
-// about the run in LEVEL-FIRST.result. Each file ends with CRC-32C of its name and its content. All can be recomputed.
+// about the run in LEVEL-FIRST.result. Each file ends with a CRC-32C. All can be recomputed.
 //
 // One step writes one file of entries: that of 16 blocks, sorted in memory, or the merge of 16 files. The files are
 // the only state, so a restart repeats at most one step.
@@ -79,6 +79,31 @@ func (b *Builder) hasEntries(run index.RunID) bool {
 	return err == nil
 }
 
+func (b *Builder) readLastHash(run index.RunID) ([]byte, error) {
+	number := run.GetEndNumber() - 1
+	hashes, err := b.getTile(number / commitment.TileSize)
+	if err != nil {
+		return nil, err
+	}
+	return hashes[number%commitment.TileSize][:], nil
+}
+
+func (b *Builder) openEntries(run index.RunID) (*File, error) {
+	lastHash, err := b.readLastHash(run)
+	if err != nil {
+		return nil, err
+	}
+	return openFile(b.getPath(run, entriesSuffix), lastHash)
+}
+
+func (b *Builder) writeEntries(run index.RunID, write func(*bufio.Writer) error) error {
+	lastHash, err := b.readLastHash(run)
+	if err != nil {
+		return err
+	}
+	return writeFile(b.getPath(run, entriesSuffix), lastHash, write)
+}
+
 // RunStep does the next step for the entries of run, and returns their file once that exists. The caller closes it.
 func (b *Builder) RunStep(ctx context.Context, run index.RunID) (*File, error) {
 	b.mutex.Lock()
@@ -88,7 +113,7 @@ func (b *Builder) RunStep(ctx context.Context, run index.RunID) (*File, error) {
 			return nil, err
 		}
 	}
-	return openFile(b.getPath(run, entriesSuffix))
+	return b.openEntries(run)
 }
 
 // buildFirstMissing writes one file, of run or of a run that it contains. run has none.
@@ -151,7 +176,7 @@ func (b *Builder) buildBatch(ctx context.Context, run index.RunID) error {
 	}
 	entries := slices.Concat(entriesByBlock...)
 	slices.SortFunc(entries, func(a, b index.Entry) int { return bytes.Compare(a[:], b[:]) })
-	return writeFile(b.getPath(run, entriesSuffix), func(output *bufio.Writer) error {
+	return b.writeEntries(run, func(output *bufio.Writer) error {
 		for entryIndex := range entries {
 			_, _ = output.Write(entries[entryIndex][:]) // Flush returns the error.
 		}
@@ -163,7 +188,7 @@ func (b *Builder) mergeChildren(ctx context.Context, run index.RunID) error {
 	var files []*File
 	var size int64
 	for _, child := range run.ListChildren() {
-		file, err := openFile(b.getPath(child, entriesSuffix))
+		file, err := b.openEntries(child)
 		if err != nil {
 			return err
 		}
@@ -174,7 +199,7 @@ func (b *Builder) mergeChildren(ctx context.Context, run index.RunID) error {
 	if err := b.checkFreeSpace(size); err != nil {
 		return err
 	}
-	return writeFile(b.getPath(run, entriesSuffix), func(output *bufio.Writer) error {
+	return b.writeEntries(run, func(output *bufio.Writer) error {
 		return mergeFiles(ctx, files, output)
 	})
 }
@@ -183,7 +208,7 @@ func (b *Builder) mergeChildren(ctx context.Context, run index.RunID) error {
 func (b *Builder) WriteResult(run index.RunID, result []byte) error {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return writeFile(b.getPath(run, resultSuffix), func(output *bufio.Writer) error {
+	return writeFile(b.getPath(run, resultSuffix), nil, func(output *bufio.Writer) error {
 		_, err := output.Write(result)
 		return err
 	})
@@ -191,7 +216,7 @@ func (b *Builder) WriteResult(run index.RunID, result []byte) error {
 
 // ReadResult returns the argument of WriteResult, or nil if that is missing or damaged.
 func (b *Builder) ReadResult(run index.RunID) []byte {
-	file, err := openFile(b.getPath(run, resultSuffix))
+	file, err := openFile(b.getPath(run, resultSuffix), nil)
 	if err != nil {
 		return nil
 	}

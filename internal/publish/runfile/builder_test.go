@@ -196,3 +196,29 @@ func TestFailedRunLetsOthersPass(t *testing.T) {
 		}
 	}
 }
+
+// An operator whose source has finalized a wrong fork deletes the chain's files, and may keep those of the runs.
+func TestEntriesOfAnotherChainAreRebuilt(t *testing.T) {
+	run := index.RunID{Level: 8}
+	for _, stepCount := range []int{3, 17} {
+		directory := t.TempDir()
+		getTile := func(uint64) ([]commitment.Hash, error) {
+			return slices.Repeat([]commitment.Hash{{1}}, commitment.TileSize), nil
+		}
+		forked := NewBuilder(directory, getTile, func(context.Context, uint64, ledger.Hash) ([]index.Entry, error) {
+			return nil, nil
+		})
+		for range stepCount {
+			if file, err := forked.RunStep(t.Context(), run); err != nil {
+				t.Fatal(err)
+			} else if file != nil {
+				_ = file.Close()
+			}
+		}
+		sorted, _ := buildRun(t, directory, run, new(atomic.Int64), func(int) {})
+		if expected := scanEntries(run); !bytes.Equal(sorted, expected) {
+			t.Errorf("after %d steps on another chain, the run has %d bytes, expected %d",
+				stepCount, len(sorted), len(expected))
+		}
+	}
+}

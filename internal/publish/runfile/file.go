@@ -23,18 +23,20 @@ const (
 	temporarySuffix = ".tmp"
 )
 
-// errDamaged marks a file that a disk or a power loss has changed.
+// errDamaged marks a file that a disk or a power loss has changed, or that is of another chain.
 var errDamaged = errors.New("the file is damaged")
 
-// newChecksum covers the file's name too, so a file is valid only for its own run.
-func newChecksum(path string) hash.Hash32 {
+// newChecksum covers the file's name and lastHash too, so a file is valid only for its own run and chain.
+// lastHash is that of the run's last block, or nil for a result, which names that block itself.
+func newChecksum(path string, lastHash []byte) hash.Hash32 {
 	checksum := crc32.New(crc32.MakeTable(crc32.Castagnoli))
 	_, _ = io.WriteString(checksum, filepath.Base(path))
+	_, _ = checksum.Write(lastHash)
 	return checksum
 }
 
 // writeFile gives path the bytes of write and their checksum. It does not fsync, because the content can be recomputed.
-func writeFile(path string, write func(*bufio.Writer) error) error {
+func writeFile(path string, lastHash []byte, write func(*bufio.Writer) error) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
@@ -42,7 +44,7 @@ func writeFile(path string, write func(*bufio.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	checksum := newChecksum(path)
+	checksum := newChecksum(path, lastHash)
 	buffer := bufio.NewWriterSize(io.MultiWriter(file, checksum), bufferSize)
 	if err = errors.Join(write(buffer), buffer.Flush()); err == nil {
 		err = binary.Write(file, binary.BigEndian, checksum.Sum32())
@@ -60,10 +62,11 @@ func writeFile(path string, write func(*bufio.Writer) error) error {
 type File struct {
 	*os.File
 	// size excludes the checksum.
-	size int64
+	size     int64
+	lastHash []byte
 }
 
-func openFile(path string) (*File, error) {
+func openFile(path string, lastHash []byte) (*File, error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -72,7 +75,7 @@ func openFile(path string) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	return &File{file, max(0, info.Size()-checksumSize)}, nil
+	return &File{file, max(0, info.Size()-checksumSize), lastHash}, nil
 }
 
 // CountEntries returns the number of entries in the file of a run.
@@ -86,7 +89,7 @@ func (f *File) Discard() {
 
 // NewReader returns the file's content. It ends with an error in place of io.EOF if that fails its checksum.
 func (f *File) NewReader(ctx context.Context) io.Reader {
-	checksum := newChecksum(f.Name())
+	checksum := newChecksum(f.Name(), f.lastHash)
 	return &checkedReader{ctx, f, io.TeeReader(io.NewSectionReader(f, 0, f.size), checksum), checksum}
 }
 
