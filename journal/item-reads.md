@@ -94,7 +94,7 @@ Three alternating runs in new pages, each on other blocks. A pause is the longes
 The block, receipts and logs of three blocks of about 1,000 transactions caused 7 tasks of 78 to 938 ms before, and none above 50 ms after. With the CPU slowed 4 times, the longest was 3,861 ms before and 58 ms after.
 Receipts first costs a matching block one more round trip, so a query without a filter still fetches the block at once.
 
-**Not fixed:** a page that creates a client and calls it at once has one task of 60 to 90 ms, before and after. The constructor takes 45 ms of it, and half of that is the Ed25519 library's table for the first signature.
+**[Fixed later](page-tail.md#chromium):** a page that creates a client and calls it at once has one task of 60 to 90 ms, before and after. The constructor takes 45 ms of it, and half of that is the Ed25519 library's table for the first signature.
 A smaller table would change that library for the whole page, and an asynchronous check would move the error for an invalid lease out of the constructor.
 
 | Key of the cache | Outcome |

@@ -105,7 +105,9 @@ func (n *node) buildParts() {
 		PrivateKey: n.archive.PrivateKey(),
 		Meter:      n.meter,
 		IsCaughtUp: n.isCaughtUp.Load,
-		CacheSize:  config.GatewayCacheSize, IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
+		CacheSize:  config.GatewayCacheSize,
+
+		IsHTTPUnpaced: config.UploadLimit == 0, TrustedProxies: config.TrustedProxies,
 		BuildLocalReply: n.server.BuildReply,
 		FindHolders:     backend.findHolders,
 		IsUplinkBusy:    backend.isUplinkBusy,

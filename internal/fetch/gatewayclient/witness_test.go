@@ -17,7 +17,9 @@ func measureWitnessTime(t *testing.T, isLive []bool, startsNoLookup bool) (durat
 		for index := range isLive {
 			var connection Connection = scriptedConnection{}
 			if isLive[index] {
-				connection = liveConnection(func(context.Context, Request) (Response, error) { return validResponse, nil })
+				connection = liveConnection(func(context.Context, Request) (Response, error) {
+					return validResponse, nil
+				})
 			}
 			pool.AddSession(fmt.Sprint(index), connection).roundTrip = time.Duration(50+index) * time.Millisecond
 		}

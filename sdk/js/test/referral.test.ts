@@ -149,7 +149,9 @@ for (const [behavior, dialedPorts] of [['stalls', [0]], ['never answers', [0]], 
     mesh.isReferring = true;
     await client.fetchForTrustedHash('body', HASH);
     const dialCount = mesh.dialedUrls.length;
-    for (let index = 0; index < 3; index++) assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+    for (let index = 0; index < 3; index++) {
+      assert.deepEqual((await client.fetchForTrustedHash('body', HASH)).body, BODY);
+    }
     const ports = new Set(mesh.dialedUrls.slice(dialCount).map((url) => Number(new URL(url).port)));
     assert.deepEqual([...ports], dialedPorts);
   });

@@ -123,8 +123,8 @@ test('a first fetch of a block that is not yet available opens sessions for the 
   const peers = JSON.stringify([{ address: '127.0.0.1:1001', certificate_hashes: [BLOCK.hash] }]);
   const serveGateway = createGateway({ count: 1, age_ms: 0, final: 4, pending: 0, unconfirmed: 0 });
   const client = await createGatewayClient([(request, response) => {
-    if (request.url?.startsWith('/v1/peers')) response.writeHead(200, { 'Content-Type': 'application/json' }).end(peers);
-    else serveGateway(request, response);
+    if (!request.url?.startsWith('/v1/peers')) serveGateway(request, response);
+    else response.writeHead(200, { 'Content-Type': 'application/json' }).end(peers);
   }]);
   t.after(() => client.close());
   await assert.rejects(client.fetchPiece('header', 9), NotYetAvailableError);

@@ -25,7 +25,8 @@ export function readPrefix(input: Uint8Array, offset: number): { isList: boolean
   if (size > MAX_SHORT_SIZE) {
     start += size - MAX_SHORT_SIZE;
     size = 0;
-    for (let index = offset + 1; index < Math.min(start, input.length); index++) size = size * 256 + (input[index] ?? 0);
+    const end = Math.min(start, input.length);
+    for (let index = offset + 1; index < end; index++) size = size * 256 + (input[index] ?? 0);
     assertValid(start > input.length || (input[offset + 1] !== 0 && size > MAX_SHORT_SIZE), 'RLP size is not canonical');
   }
   return { isList, start, size };
