@@ -22,6 +22,7 @@ readonly preparation_seconds=12
 # In the field profile, node-0 is an entry node on the entry_count fastest hosts, and a seed on
 # as many more. An outage silences the first silenced_stable_count of each.
 readonly entry_count=8 silenced_stable_count=3
+readonly max_bootnode_count=2048
 readonly coordinator_port=8500 entry_port=8600 first_bridge_port=8650 first_signer_port=8700 signer_count=4
 # Only this share of the hosts run signers and bridges, and as many run clients. All run nodes.
 readonly fast_percent=75
@@ -174,9 +175,10 @@ create_nodes() {
   if is_production; then node_flags+=(--cap 1GB-10GB); fi
   identities=$(nuvola-lab fleet init "${fleet_flags[@]}" --network "$network_file" --listen-ip "$address" --nodes "$nodes_per_host" \
     --seed "$((host_index + 1))" --link "$link" "${node_flags[@]}" "$@")
-  wait_for_hosts identities "$identities"
+  # A quarter of the listed nodes become bootnodes. Every host downloads the whole list, so it has no more than that needs.
+  wait_for_hosts identities "$(head -n $((4 * max_bootnode_count / host_count + 1)) <<<"$identities")"
   quarter=$((($(wc -l <<<"$barrier_text") + 3) / 4))
-  nuvola network add-bootnodes --network "$network_file" --bootnodes $((quarter < 2048 ? quarter : 2048)) <<<"$barrier_text"
+  nuvola network add-bootnodes --network "$network_file" --bootnodes $((quarter < max_bootnode_count ? quarter : max_bootnode_count)) <<<"$barrier_text"
   is_field || return 0
   wait_for_hosts stable-nodes "$host_index ${identities%%$'\n'*}"
   local jq_flags=(--arg stable "$(sort -n <<<"$barrier_text" | cut -d ' ' -f 2)" --argjson count "$entry_count")
