@@ -2,7 +2,7 @@ package history
 
 import "github.com/nuvola-mesh/nuvola/internal/lab/workload"
 
-// A request whose floor is MaxCoveredFloorMs or more may fail: its link is too slow for its piece.
+// MaxCoveredFloorMs is the floor from which a request may fail, because its link is too slow for its piece.
 const MaxCoveredFloorMs = 5000
 
 // IsTooNew reports whether the right answer was "not yet available", which has no piece.
