@@ -188,6 +188,28 @@ func (s *burstSocket) Close() error {
 	return nil
 }
 
+// A host is late by the time since a batch was due, whether the batch waited in the kernel or for its reader.
+func TestReceiveDelayCountsFromTheDueTime(t *testing.T) {
+	const linkDelay = 2 * time.Millisecond
+	for _, readerDelay := range []time.Duration{0, 30 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			link := New(netsim.Config{AccessRTT: 2 * linkDelay}, 1)
+			time.Sleep(kernelDelay)
+			inner := &burstSocket{bursts: make(chan struct{})}
+			wrapped := link.WrapSocket(inner)
+			inner.bursts <- struct{}{}
+			time.Sleep(readerDelay)
+			_, _, _, err := wrapped.ReadSegments(make([]byte, 1<<16))
+			expected := kernelDelay - linkDelay + readerDelay
+			if delay := wrapped.GetReceiveDelay(); err != nil || delay != expected {
+				t.Errorf("receive delay is %s with error %v, expected %s", delay, err, expected)
+			}
+			_ = wrapped.Close()
+			time.Sleep(2 * LingerTime)
+		})
+	}
+}
+
 func TestDownlinkPacesDropsAndCountsAfterClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		link, start := New(netsim.MustParse("downlink=8Mbit,queue=5ms,access-rtt=20ms"), 1), time.Now()
