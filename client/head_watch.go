@@ -24,24 +24,28 @@ const (
 	leaseCheckInterval = 10 * time.Second
 	// watchCandidateCount is the size of the smallest bucket of a routing table.
 	watchCandidateCount = 4
+	// punctualInterval is a second above Ethereum's block interval.
+	punctualInterval = 13 * time.Second
+	// After a head within punctualInterval, the next one is overdue at punctualHeadWait. The node itself may lag, so the
+	// client then changes it. That is in vain for the 1% of Ethereum's slots that have no block.
+	punctualHeadWait = punctualInterval + time.Second
 )
 
 // headRetransmissionAges are the ages of the newest checkpoint at which a request for the next head is sent again,
-// because either datagram may be lost. The first is a second above Ethereum's block interval, so that a punctual head
-// costs no further wake-up.
-var headRetransmissionAges = []time.Duration{13 * time.Second, 14 * time.Second, 16 * time.Second}
+// because either datagram may be lost. A punctual head costs no further wake-up.
+var headRetransmissionAges = []time.Duration{punctualInterval, 16 * time.Second}
 
 // planHeadTimeouts returns the wait after each transmission of a request whose answer is overdue after remaining, which
-// is wire.MaxHeadWait after the newest checkpoint was signed.
-func planHeadTimeouts(remaining time.Duration) (timeouts []time.Duration) {
-	age := wire.MaxHeadWait - remaining
+// is maxWait after the newest checkpoint was signed.
+func planHeadTimeouts(remaining, maxWait time.Duration) (timeouts []time.Duration) {
+	age := maxWait - remaining
 	for _, retransmissionAge := range headRetransmissionAges {
-		if retransmissionAge > age {
+		if retransmissionAge > age && retransmissionAge < maxWait {
 			timeouts = append(timeouts, retransmissionAge-age)
 			age = retransmissionAge
 		}
 	}
-	return append(timeouts, wire.MaxHeadWait-age)
+	return append(timeouts, maxWait-age)
 }
 
 // watchHeads yields the heads that one random node pushes, or an error for each whose checkpoint is the
@@ -59,11 +63,12 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 		// The first answer comes at once. A node of an earlier release sends none.
 		startTime, request := time.Now(), wire.WatchHead{Confirmations: uint8(c.getMinConfirmations())}
 		deadline := startTime.Add(headPollInterval)
+		maxWait := wire.MaxHeadWait
 		node, isFound := c.selectHeadNode(ctx, lease.endpoint, deadline)
 		// The wall clock, unlike the monotonic one, advances while a device sleeps.
 		for checkTime := startTime; isFound && time.Since(startTime.Round(0)).Abs() < watchDuration; {
 			var answer wire.Head
-			timeouts := planHeadTimeouts(time.Until(deadline))
+			timeouts := planHeadTimeouts(time.Until(deadline), maxWait)
 			if lease.endpoint.ExchangeWithTimeouts(ctx, node, &request, &answer, 0, timeouts) != nil {
 				return
 			}
@@ -78,8 +83,12 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 			}
 			c.fetcher.ObserveCheckpoint(now, evidence)
 			lag := time.Duration(c.fetcher.GetNewestCheckpoint().Time-evidence.Checkpoint.Time) * time.Millisecond
+			maxWait = wire.MaxHeadWait
+			if uint64(evidence.Checkpoint.Time)-request.KnownTime <= uint64(punctualInterval.Milliseconds()) {
+				maxWait = punctualHeadWait
+			}
 			// The deadline counts from the signing, so a node that delays each answer falls no further behind.
-			deadline = now.Add(wire.MaxHeadWait - lag.Abs() - c.fetcher.GetMinCheckpointAge(now))
+			deadline = now.Add(maxWait - lag.Abs() - c.fetcher.GetMinCheckpointAge(now))
 			if isFirst := request.KnownTime == 0; isFirst && lag == 0 && deadline.Before(now) {
 				deadline = now.Add(wire.MaxHeadWait) // The signers have stopped, and no other node has more.
 			}

@@ -54,6 +54,16 @@ func TestSubscriptionDeliversEveryHeadInTime(t *testing.T) {
 			return request.KnownTime > 0 && slices.Contains([]int64{3, 5}, heldCount.Add(1))
 		}
 	}
+	// The node lacks the fourth head, however often it is asked.
+	selectLagging := func() func(*wire.WatchHead) bool {
+		var heldCount, laggingTime atomic.Uint64
+		return func(request *wire.WatchHead) bool {
+			if request.KnownTime > 0 && heldCount.Add(1) == 4 {
+				laggingTime.Store(request.KnownTime)
+			}
+			return request.KnownTime > 0 && request.KnownTime == laggingTime.Load()
+		}
+	}
 	dropHead := func(transport.Replier, *wire.Head) {}
 	for name, test := range map[string]struct {
 		headHandler
@@ -63,6 +73,7 @@ func TestSubscriptionDeliversEveryHeadInTime(t *testing.T) {
 		"earlier release": {headHandler{isAffected: isAny, sendHead: dropHead}, 3 * time.Second},
 		"withholding":     {headHandler{isAffected: selectHeld(), sendHead: dropHead}, 10 * time.Second},
 		"lost datagram":   {headHandler{isAffected: selectLost(), sendHead: dropHead}, 3 * time.Second},
+		"lagging node":    {headHandler{isAffected: selectLagging(), sendHead: dropHead}, 3 * time.Second},
 		"delaying": {headHandler{isAffected: selectHeld(), sendHead: func(replier transport.Replier, head *wire.Head) {
 			time.AfterFunc(11*time.Second, func() { replier.Reply(head) })
 		}}, 10 * time.Second},
