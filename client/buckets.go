@@ -211,7 +211,13 @@ func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash led
 		query := content.BucketQuery{Prefix: r.prefix, Count: min(missing.count, content.MaxBucketCount)}
 		key := content.Key{Kind: content.KindBucket, Index: query.Encode()}
 		seeds := r.client.selectSlotSeeds(missing.newest, r.prefix)
-		piece, err := r.client.fetchResultOfBlock(ctx, fetch.Request{Key: key, Seeds: seeds}, missing.newest, hash)
+		request := fetch.Request{Key: key, Seeds: seeds}
+		if len(r.buckets) == 1 && len(seeds) > 0 {
+			// This is the read for each new head. An interactive one asks four more nodes as soon as the first is slower
+			// than the nearest, which triples its bytes.
+			request.Purpose = wire.PurposeBulk
+		}
+		piece, err := r.client.fetchResultOfBlock(ctx, request, missing.newest, hash)
 		if err != nil {
 			return fmt.Errorf("index of block %d: %w", missing.newest, err)
 		}

@@ -137,7 +137,9 @@ func TestIndexOfALiveLedger(t *testing.T) {
 		assertFailure(t, run("get", "transaction", ledger.Hash{1}.Hex()), 4, "covers no earlier block")
 	})
 	t.Run("mobile", func(t *testing.T) { checkMobileIndex(t, mesh, scan, busiest, hash) })
-	t.Run("entry nodes", func(t *testing.T) { checkLookupOverHTTP(t, mesh, scan, hash) })
+	t.Run("entry nodes", func(t *testing.T) {
+		checkQueriesOverHTTP(t, mesh, scan, busiest, hash, index.Range{First: 10, End: 40})
+	})
 	t.Run("SDK", func(t *testing.T) {
 		prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 		runSDKTests(t, "index.test.ts", mesh)
@@ -154,7 +156,10 @@ func openSource(t *testing.T, mesh *harness.Devnet) source.Source {
 	return origin
 }
 
-func checkLookupOverHTTP(t *testing.T, mesh *harness.Devnet, scan indextest.Scan, hash ledger.Hash) {
+// checkQueriesOverHTTP compares a lookup and a history with scan, which is that of blocks.
+func checkQueriesOverHTTP(
+	t *testing.T, mesh *harness.Devnet, scan indextest.Scan, address common.Address, hash ledger.Hash, blocks index.Range,
+) {
 	config, err := network.Load(mesh.NetworkFile)
 	requireNoError(t, err)
 	wallet, err := client.New(&network.Config{
@@ -166,6 +171,17 @@ func checkLookupOverHTTP(t *testing.T, mesh *harness.Devnet, scan indextest.Scan
 	piece, err := wallet.FindTransaction(t.Context(), hash)
 	if requireNoError(t, err); piece.Number != scan.Hashes[hash].BlockNumber {
 		t.Errorf("block is %d, expected %v", piece.Number, scan.Hashes[hash])
+	}
+	history, err := wallet.FetchHistory(t.Context(), address, blocks.First, content.ByNumber(blocks.End-1))
+	requireNoError(t, err)
+	var positions []index.Position
+	for _, block := range history.Blocks {
+		for _, listed := range block.Transactions {
+			positions = append(positions, scan.Hashes[listed.Transaction.Hash()])
+		}
+	}
+	if !slices.Equal(positions, scan.Addresses[address]) {
+		t.Errorf("positions are %v, expected %v", positions, scan.Addresses[address])
 	}
 }
 

@@ -63,7 +63,9 @@ func TestStoredRunsOfADevnet(t *testing.T) {
 	t.Run("mobile", func(t *testing.T) {
 		checkMobileQueries(t, openMobileClient(t, mesh), scan, address, hash, index.Range{End: blockCount})
 	})
-	t.Run("entry nodes", func(t *testing.T) { checkLookupOverHTTP(t, mesh, scan, hash) })
+	t.Run("entry nodes", func(t *testing.T) {
+		checkQueriesOverHTTP(t, mesh, scan, address, hash, index.Range{End: blockCount})
+	})
 	t.Run("SDK", func(t *testing.T) {
 		prepareSDK(t, cmp.Or(os.Getenv("CHROMIUM"), "chromium"))
 		runSDKTests(t, "stored-runs.test.ts", mesh,
