@@ -104,7 +104,8 @@ func (c *Client) readCandidates(
 		return nil, err
 	}
 	if start := c.index.setting.FromBlock; first < start {
-		return nil, fmt.Errorf("%w: the range starts at block %d, and the index at block %d", ErrOutsideIndex, first, start)
+		return nil, fmt.Errorf(
+			"%w: the range starts at block %d, and the index at block %d", ErrOutsideIndex, first, start)
 	}
 	blocks := index.Range{First: first, End: last.Number + 1}
 	plan, err := view.planReads(ctx, blocks)
@@ -155,7 +156,8 @@ func limitCandidates(candidates []CandidateBlock) ([]CandidateBlock, error) {
 	if transactionCount > MaxHistoryLength {
 		return nil, ErrTooManyTransactions
 	}
-	return slices.DeleteFunc(candidates, func(block CandidateBlock) bool { return len(block.transactionIndexes) == 0 }), nil
+	isEmpty := func(block CandidateBlock) bool { return len(block.transactionIndexes) == 0 }
+	return slices.DeleteFunc(candidates, isEmpty), nil
 }
 
 // readStoredCandidates returns the candidates of address in those of blocks that are in runs, in order.

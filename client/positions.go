@@ -35,7 +35,9 @@ type positionReader struct {
 	positionCount atomic.Int64
 }
 
-func (v indexView) newPositionReader(fingerprint index.Fingerprint, onPositions func([]index.Position)) *positionReader {
+func (v indexView) newPositionReader(
+	fingerprint index.Fingerprint, onPositions func([]index.Position),
+) *positionReader {
 	return &positionReader{
 		indexView: v, fingerprint: fingerprint, onPositions: onPositions,
 		turns: semaphore.NewWeighted(maxConcurrentIndexReads),
@@ -91,6 +93,9 @@ func (r *positionReader) readPages(
 			r.positionCount.Add(-int64(len(positions))) // The smaller runs have them again.
 		}
 	}()
+	isOutside := func(position index.Position) bool {
+		return position.BlockNumber < blocks.First || position.BlockNumber >= blocks.End
+	}
 	for requests := []index.BucketRequest{index.NewBucketRequest(root, r.fingerprint)}; len(requests) > 0; {
 		batch := requests[:min(len(requests), maxConcurrentIndexReads)]
 		requests = requests[len(batch):]
@@ -99,9 +104,7 @@ func (r *positionReader) readPages(
 			return positions, err
 		}
 		for _, bucket := range buckets {
-			found := slices.DeleteFunc(index.SelectPositions(bucket.Entries, r.fingerprint), func(p index.Position) bool {
-				return p.BlockNumber < blocks.First || p.BlockNumber >= blocks.End
-			})
+			found := slices.DeleteFunc(index.SelectPositions(bucket.Entries, r.fingerprint), isOutside)
 			positions = append(positions, found...)
 			if r.positionCount.Add(int64(len(found))) > MaxHistoryLength {
 				return nil, ErrTooManyTransactions

@@ -67,7 +67,8 @@ func (c *Client) requireSigners(ctx context.Context) error {
 func (c *Client) getIndexView() (indexView, error) {
 	checkpoint := c.fetcher.GetNewestCheckpoint()
 	if c.fetcher.IsLeaseExpired() || checkpoint == nil {
-		return indexView{}, fmt.Errorf("%w: the index needs a checkpoint of signers with a current lease", ErrUnavailable)
+		return indexView{}, fmt.Errorf(
+			"%w: the index needs a checkpoint of signers with a current lease", ErrUnavailable)
 	}
 	blockCount := checkpoint.BlockCount()
 	return indexView{

@@ -73,7 +73,8 @@ func TestAddressInEveryBlockIsPaged(t *testing.T) {
 		m.storeRuns(largeRun)
 		reader := m.newReader()
 		listBlocks := func(first, last uint64) ([]client.CandidateBlock, error) {
-			return reader.ListCandidateBlocks(t.Context(), []common.Address{everyBlockAddress}, first, content.ByNumber(last))
+			return reader.ListCandidateBlocks(
+				t.Context(), []common.Address{everyBlockAddress}, first, content.ByNumber(last))
 		}
 		const first, last = sparsePeriod - 40, sparsePeriod
 		blocks, err := listBlocks(first, last)
@@ -144,7 +145,7 @@ func (m *storedMesh) listStoredFaults() map[string]func(*transport.Request) {
 		}
 	}
 	// This proof is valid, but its prefix has no address of the tests.
-	otherRequest := index.NewBucketRequest(honest.Root, index.Fingerprint{})
+	otherProof := honest.ProveBucket(m.t, index.NewBucketRequest(honest.Root, index.Fingerprint{}))
 	invented := wire.BucketReply{Contacts: slices.Repeat([]wire.Contact{m.Nodes[0].Contact}, 6)}
 	for offset := range invented.Contacts {
 		invented.Contacts[offset] = wire.NewContact([32]byte{9, byte(offset)}, m.Nodes[0].Address)
@@ -154,7 +155,7 @@ func (m *storedMesh) listStoredFaults() map[string]func(*transport.Request) {
 		"busy":              func(request *transport.Request) { request.ReplyBusy() },
 		"invented contacts": answer(&invented, honest.Root.Encode()),
 		"empty run":         answer(&wire.BucketReply{Proof: emptyProof}, empty.Root.Encode()),
-		"other bucket":      answer(&wire.BucketReply{Proof: honest.ProveBucket(m.t, otherRequest)}, honest.Root.Encode()),
+		"other bucket":      answer(&wire.BucketReply{Proof: otherProof}, honest.Root.Encode()),
 	}
 }
 
@@ -207,8 +208,9 @@ func TestBusyHoldersCauseNoReadsOfSmallerRuns(t *testing.T) {
 			return true
 		})
 		requireUnavailable(t, m.checkHistory(m.newReader(), rareAddress, 0, sparsePeriod))
+		// That is 5 nodes, 9 tokens, and 2 after each backoff.
 		if count := m.requestCount.Load(); count > 32 {
-			t.Errorf("the client sent %d requests, expected at most 32: 5 nodes, 9 tokens, and 2 after each backoff", count)
+			t.Errorf("the client sent %d requests, expected at most 32", count)
 		}
 	})
 }
@@ -285,7 +287,8 @@ func TestSuspendedSubscriptionCatchesUp(t *testing.T) {
 				m.storeRuns(largeRun, smallRun)
 			}
 		}
-		testmesh.RequireEqual(t, "positions", m.listPositions(blocks), m.scanRange(frequentAddress, 0, lastStoredNumber))
+		expected := m.scanRange(frequentAddress, 0, lastStoredNumber)
+		testmesh.RequireEqual(t, "positions", m.listPositions(blocks), expected)
 	})
 }
 
@@ -311,9 +314,8 @@ func TestStoredRunsUnderRandomFaults(t *testing.T) {
 					return isFaulty
 				})
 				m.publishIndexed(storedFinalCount, 4, uint64(round+1))
-				m.scan = indextest.ScanBlocks(t, slices.DeleteFunc(slices.Clone(m.blocks), func(block ledger.Block) bool {
-					return block.Header == nil
-				})...)
+				hasOnlyHash := func(block ledger.Block) bool { return block.Header == nil }
+				m.scan = indextest.ScanBlocks(t, slices.DeleteFunc(slices.Clone(m.blocks), hasOnlyHash)...)
 				time.Sleep(time.Second)
 				reader := m.newReader()
 				historyErr := m.checkHistory(reader, frequentAddress, random.Uint64N(4096), lastStoredNumber)

@@ -31,7 +31,8 @@ type transactionSearch struct {
 // run returns the transaction. After a complete search of all runs, it returns errNotInRange and the blocks that have
 // none, oldest first. The stages are in the order of their hits per byte.
 func (s *transactionSearch) run(ctx context.Context) (_ *content.Piece, gaps []index.Range, _ error) {
-	likely := s.blocks.Intersect(index.Range{First: s.blocks.End - min(s.blocks.End, likelyBlockCount), End: s.blocks.End})
+	end := s.blocks.End
+	likely := s.blocks.Intersect(index.Range{First: end - min(end, likelyBlockCount), End: end})
 	piece, err := runStages(ctx,
 		func(ctx context.Context) (*content.Piece, error) {
 			plan, listErr := s.planReads(ctx, likely)
@@ -91,5 +92,6 @@ func (s *transactionSearch) searchRecentBlocks(ctx context.Context) (*content.Pi
 	if recent.IsEmpty() {
 		return nil, errNotInRange
 	}
-	return s.client.searchRange(ctx, s.hash, bucketRange{first: recent.First, last: recent.End - 1, lastHash: s.lastHash})
+	searched := bucketRange{first: recent.First, last: recent.End - 1, lastHash: s.lastHash}
+	return s.client.searchRange(ctx, s.hash, searched)
 }

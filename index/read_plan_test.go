@@ -66,7 +66,8 @@ func TestPlanAssignsEachBlockOnce(t *testing.T) {
 		var roots []*commitment.RunRoot
 		for range random.IntN(60) {
 			level := uint8(8 + 4*(random.IntN(30)/29))
-			roots = append(roots, &commitment.RunRoot{Level: level, FirstNumber: random.Uint64N(blockCount) >> level << level})
+			firstNumber := random.Uint64N(blockCount) >> level << level
+			roots = append(roots, &commitment.RunRoot{Level: level, FirstNumber: firstNumber})
 		}
 		first := random.Uint64N(blockCount)
 		blocks := index.Range{First: first, End: first + random.Uint64N(blockCount-first)}

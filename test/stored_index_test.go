@@ -23,8 +23,8 @@ import (
 func TestStoredRunsOfADevnet(t *testing.T) {
 	t.Parallel()
 	const blockCount = 520
-	mesh := harness.StartDevnet(t, strings.Fields(
-		fmt.Sprint("--nodes 8 --block-size 1500 --block-interval 0 --transfers --index-from 0 --blocks ", blockCount))...)
+	const arguments = "--nodes 8 --block-size 1500 --block-interval 0 --transfers --index-from 0 --blocks "
+	mesh := harness.StartDevnet(t, strings.Fields(fmt.Sprint(arguments, blockCount))...)
 	scan := indextest.ScanBlocks(t, readBlocks(t, openSource(t, mesh), 0, blockCount-1)...)
 	addresses := listByActivity(scan)
 	address := addresses[slices.IndexFunc(addresses, func(address common.Address) bool {

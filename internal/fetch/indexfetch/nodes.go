@@ -238,7 +238,9 @@ func (r *NodeReader) listResponders(target uint64) []wire.Contact {
 			responders = append(responders, near.Contact)
 		}
 	}
-	slices.SortFunc(responders, func(a, b wire.Contact) int { return cmp.Compare(a.Position^target, b.Position^target) })
+	slices.SortFunc(responders, func(a, b wire.Contact) int {
+		return cmp.Compare(a.Position^target, b.Position^target)
+	})
 	return r.rankPeers(slices.Compact(responders))
 }
 

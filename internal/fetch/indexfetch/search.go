@@ -18,7 +18,7 @@ const (
 	// A page is on the closest nodes that have room: usually the first likelyHolderCount, and never beyond
 	// wire.MaxPageReferralCount.
 	likelyHolderCount = 16
-	// maxRoundQueryCount bounds what lying referrers can make one round send. A search for a lost page needs about that many.
+	// maxRoundQueryCount bounds what lying referrers can make one round send. A lost page takes about as many.
 	maxRoundQueryCount = 128
 	// A referral is suspect once suspectSilenceCount of its contacts have not answered, and none has.
 	suspectSilenceCount = 3

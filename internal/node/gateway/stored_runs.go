@@ -44,7 +44,8 @@ func parseMatchedNumber(digits string) uint64 {
 func (g *Gateway) listRuns(argument string) (response, error) {
 	fields := runsPattern.FindStringSubmatch(argument)
 	if fields == nil {
-		return response{}, fmt.Errorf("range of runs is %q, expected FIRST/END/MAX_LEVEL with a level of 8, 12 or 16", argument)
+		return response{}, fmt.Errorf(
+			"range of runs is %q, expected FIRST/END/MAX_LEVEL with a level of 8, 12 or 16", argument)
 	}
 	runs := g.config.StoredRuns.AnswerListRuns(&wire.ListRuns{
 		FirstNumber: parseMatchedNumber(fields[1]),

@@ -61,7 +61,8 @@ func TestStoredRunsOverHTTP(t *testing.T) {
 			pool := gatewayclient.NewPool([]string{server.URL}, server.Client())
 			source := indexfetch.EntrySource{Fetcher: new(fetch.Fetcher), Entries: pool}
 			var listed [][]byte
-			err := source.ListRuns(t.Context(), wire.ListRuns{EndNumber: 512, MaxLevel: 16}, func(roots [][]byte) (bool, error) {
+			request := wire.ListRuns{EndNumber: 512, MaxLevel: 16}
+			err := source.ListRuns(t.Context(), request, func(roots [][]byte) (bool, error) {
 				listed = roots
 				return true, nil
 			})

@@ -11,7 +11,8 @@ import (
 // ExchangeOnce is ExchangeWithTimeouts with one attempt, for a caller that has other peers to ask. It returns ErrBusy
 // as soon as the peer says so.
 func (r Requester) ExchangeOnce(
-	ctx context.Context, peer wire.Contact, request wire.Request, reply any, expectedReplySize int, timeout time.Duration,
+	ctx context.Context, peer wire.Contact, request wire.Request, reply any,
+	expectedReplySize int, timeout time.Duration,
 ) error {
 	// A nil element is a busy reply.
 	replies := make(chan []byte, 1)
