@@ -147,13 +147,16 @@ func descendsFromRuns(last *content.Piece, buckets []content.Bucket, runs []*com
 	return newestHash == last.Hash || len(buckets) > 0 && newestHash == buckets[0].Root.ParentHash
 }
 
-// limitCandidates removes the blocks without a transaction.
-func limitCandidates(candidates []CandidateBlock) ([]CandidateBlock, error) {
-	transactionCount := 0
+func countTransactions(candidates []CandidateBlock) (transactionCount int) {
 	for _, candidate := range candidates {
 		transactionCount += len(candidate.transactionIndexes)
 	}
-	if transactionCount > MaxHistoryLength {
+	return transactionCount
+}
+
+// limitCandidates removes the blocks without a transaction.
+func limitCandidates(candidates []CandidateBlock) ([]CandidateBlock, error) {
+	if countTransactions(candidates) > MaxHistoryLength {
 		return nil, ErrTooManyTransactions
 	}
 	isEmpty := func(block CandidateBlock) bool { return len(block.transactionIndexes) == 0 }

@@ -21,8 +21,8 @@ const (
 	// maxItemsPerBlock item reads of 12 kB cost about a third of a large block. Beyond that, the whole block is faster.
 	maxItemsPerBlock = 32
 	// An interactive read asks several holders, each of which sends the item. That is worth its bytes only for the last
-	// interactiveBlockCount blocks of a history, because a slow read of an earlier one overlaps with later reads.
-	interactiveBlockCount = 8
+	// interactiveItemCount items of a history, because a slow read of an earlier one overlaps with later reads.
+	interactiveItemCount = 8
 )
 
 // AddressBlock is all transactions of one block that touch an address: as sender, recipient, created contract, emitter
@@ -85,12 +85,14 @@ func (c *Client) readAddressBlocks(
 	blocks := make([]AddressBlock, len(candidates))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentIndexReads)
+	remainingCount := countTransactions(candidates)
 	for offset, candidate := range candidates {
 		block := AddressBlock{Number: candidate.Number, Hash: candidate.hash}
 		for _, transactionIndex := range candidate.transactionIndexes {
 			block.Transactions = append(block.Transactions, AddressTransaction{Index: transactionIndex})
 		}
 		blocks[offset] = block
+		remainingCount -= len(block.Transactions)
 		// A stored run does not name the hash, so the first read of each block supplies it.
 		if len(block.Transactions) > maxItemsPerBlock {
 			group.Go(func() (err error) {
@@ -100,7 +102,7 @@ func (c *Client) readAddressBlocks(
 			continue
 		}
 		purpose := wire.PurposeInteractive
-		if block.Hash == (ledger.Hash{}) && offset < len(candidates)-interactiveBlockCount {
+		if remainingCount >= interactiveItemCount {
 			purpose = wire.PurposeBulk
 		}
 		for listed := range block.Transactions {
