@@ -1,4 +1,6 @@
-# Hedging under overload
+# Overload
+
+[Shedding new fetches](#shedding-new-fetches) is the current design. The sections before it are earlier steps.
 
 Hedges are what make a fetch fast when nodes are dead. Each of them also adds load, and three times that turned a short
 overload into a lasting one. All runs used the reference link and are single runs. "Lag" is the load generator's own scheduling
@@ -62,3 +64,101 @@ At 10% loss, 14 of 100 fetches of 600 kB took over 2 s in virtual time. Scattere
 lengthened every deadline. Retrying a holder's last 4 chunks left 9 of 1,440. Retrying up to 4 chunks of each range left none in 600.
 
 The overload that repair and probes cause is in [outage-response.md](outage-response.md).
+
+## Shedding new fetches
+
+### Problem
+
+At e161c7d a mesh kept under a quarter of its peak at 8 times its capacity. Nodes dropped requests independently, so most of those served belonged to fetches that then failed. Silence raised a fetch to 25 to 35 requests, and sent it to the entry nodes.
+
+### The instrument
+
+`scenario goodput` raises the rate in levels. A failing fetch costs its client 4 to 6 ms, so ten times a capacity needs a weak mesh: a real-time thread takes most of the nodes' one core, in periods of 2 ms.
+
+| First choice | How it failed | Now |
+| --- | --- | --- |
+| A sixth of a core | Checkpoints, slots and repair take about a tenth of a core whatever the load, so 23 fetches/s already collapsed | A quarter or more |
+| Reading the nodes' metrics under the limit | It took most of a level | The thread pauses meanwhile, so the nodes get a little more than `--core-share` |
+| 400 fetches/s per replay | Lags of 1 to 10 s | 200 |
+
+A devnet's first 12 nodes are entry nodes, and its first quarter are bootnodes. So the nodes that new clients ask also get their fallback.
+
+### Design
+
+A fetch marks its requests as *initial* until any node has answered it. An overloaded node sheds only those, before the key agreement, and tells the client with 18 unauthenticated bytes. [The manual](../docs/architecture.md#overload) has the rules.
+
+A random priority that all nodes share for a whole fetch had been tried, without success. It admits the whole first wave of a lucky fetch, and nothing protects its later requests at a node with another threshold.
+One bit does both better: any one answer admits the fetch everywhere, and it costs one first request in place of five.
+
+The load is a delay, and the admitted rate a fixed function of it. An integrating controller was rejected by reasoning: when repair or a neighbor delays the host, it would go on to refuse every wallet.
+
+### Steps in virtual time
+
+`TestEightfoldCPUOverloadKeepsTheThroughput` needs 29 of 303 fetches within 2 s. Each row adds to the last, and is one run unless it has a range.
+
+| Step | Fetches | Finding |
+| --- | --- | --- |
+| Before | 2 to 10 | |
+| Shedding, and a backoff after two refusals | 1 to 5 | **Repair's inventories and challenges took 87 to 92% of the core.** Failed probes fell from 32-36 to 3 of 48 |
+| Inquiries paced by the same delay | 13 to 47, by the constants | The most generous base rate was best: stricter ones left the core idle |
+| Shedding only after a lasting delay; a half-life of 0.5 s | 21 | At 1.5 samples per second, the mean decayed between them |
+| A prior of 0.1 to 0.3 samples in place of 1 | 29 to 46 | The exponent (2 or 3), the target (25 or 40 ms) and the burst (2 or 4) made no clear difference |
+| The newest first, the overload ratio, and 250 ms in a standing queue (kept) | 52 to 71, in 10 runs | No probe failed in 16 runs. The three were not measured apart here |
+
+### Steps on real processes
+
+24 or 32 nodes on a quarter to a third of a core, on a host that other work shared. Single runs, whose capacities differ, so only neighboring rows compare.
+
+| Step | Offered; verified per second | Requests per fetch | HTTP requests/s | Finding |
+| --- | --- | --- | --- | --- |
+| Before, 32 nodes | 341; 65 | 30 | 353 | Failures until 18 s after it |
+| Shedding from the first delay of 25 ms | 341; 103 | 22 | 467 | **At 35/s, 10% failed, where none had.** Each new block delays the core for a second or two, which a queue absorbs better |
+| Only after a lasting delay, 24 nodes | 319; 35 | 26 | 379 | Bootnodes were 6 s late behind their HTTP goroutines, so their refusals were useless, and their clients opened more connections |
+| A sooner start at a long delay, and 429 for pieces | 324; 23 | 24 | 346 | A wrong guess: a 429 costs about as much as the request. Removed |
+| Connections closed unread instead | 324; 20 | 23 | 22 | Failures ended after 4 s in place of over 25. Refusing everything took 35 µs each, and the bootnodes could not keep up |
+| One refusal narrows a fetch to single requests; a node sends only a third of them; the newest first (kept) | 324; 50 | 12 | 23 | The lag of the clients fell from 500 to 17 ms |
+
+A target of 15 ms in place of 25 verified 138 against 136 of 1,289 fetches/s on 48 nodes, and was dropped.
+
+RESULTS
+
+### A full uplink
+
+`TestNoFetchFailsOnceAnUplinkOverloadEnds` counts the failures among the 100 fetches that follow a threefold overload of 1 Mbit/s uplinks. **It still fails.**
+
+| Signal or rule | Failures | Finding |
+| --- | --- | --- |
+| None | 11 to 17 | 12 fetches/s of a possible 20 verify meanwhile |
+| The backlog of short replies, times 1 to 4 | 14 to 20 | The queue is in the link, whose rate the node has not learned yet |
+| The share of refused reads | 7 to 16 | 17 fetches/s verify. But refused fetches keep the mesh full for their 10 s, and all have the same chance |
+| Also the ratio in the refusal, to poll a mild overload more often | 6 to 16 | |
+| Also the newest first | 0 to 9, mostly 2 to 5 | Those that were refused in the first half second now starve: lookups take the uplinks to about 70% at the usual load |
+| Less preference in a mild overload | 1 to 8 | No gain. Removed |
+| A fetch stops marking its requests after 3 s of mild refusals | 3 to 21 | Worse. Removed |
+| The newest first, but refused reads count only above 40% utilization (kept) | 9 to 15 | See below |
+
+On 4,180 nodes with production's traffic, 40 to 56% of the slot payloads met a refusal while uplinks were 4% used. That share alone could then start shedding, and a refused fetch would wait for a backoff in place of following a busy reply's alternatives.
+The utilization prevents that, and costs this test its gain: its mean has a half-life of 8 s, and a new node without a limit assumes 20 Mbit/s.
+
+UPLINK
+
+### Requests during a pause (F530)
+
+A returning client that got no answer sent 28 requests. Its lookup accounts for 20, and the rest went to all 8 seeds: 4 at once, and one more token for each of the others. That is right for a new client with an old file.
+A client whose contacts have answered now asks 2. On 60 nodes, `recovery --trigger pause` went from 3.20 to 2.60 times the usual 8.1 requests, in one run each. The cost: if all contacts of a running client have left and 30% of the seeds are down, 9% of its fetches wait for a later round.
+
+In the first of those runs, nodes also refused fetches as they resumed, because the pings that had waited looked like load. A delay of 2 s or more no longer counts.
+
+### A gateway's gate (F506)
+
+Anybody can ask for a block whose lookup is late, and 9 hosts could so close a gateway's gate. Such a lookup gets referrals at once, and one in an overload gets silence, refusals or busy replies. Only the second kind counts now.
+With 16 hosts against real nodes in virtual time, 13 of 20 requests of another host failed before, and none does now.
+
+### Costs and limits
+
+- A refusal is not authenticated. One lying node makes a fetch without any other answer ask one node at a time, and keeps it from the entry nodes. On a path that drops every honest reply, that fetch fails where it would have used HTTPS.
+- The mark is voluntary. Wallets of e161c7d, and a flood, are not shed, and go before new fetches. Those keep 1 in 64 of what a node serves.
+- One in 4,080 endpoints of e161c7d has request IDs in the marked range at any time, and an overloaded node sheds its requests.
+- A page needs 3 connections for a quorum, and each is shed by itself.
+- In a lasting overload, a node learns of a silently lost copy later: it asks one partner every 1 to 20 s.
+- A client remembers no overload between fetches. That would save half of a refused fetch's requests, but narrow the first wave of every wallet after an overload.
