@@ -120,7 +120,37 @@ The load is a delay, and the admitted rate a fixed function of it. An integratin
 
 A target of 15 ms in place of 25 verified 138 against 136 of 1,289 fetches/s on 48 nodes, and was dropped.
 
-RESULTS
+### Results with little CPU
+
+`scenario goodput --nodes 48 --blocks 400 --rate 40 --core-share 0.35 --levels 2.5,3.5,5,8,16,40 --level-duration 16s --warm-up 25s`, for eef50c19 and 2454f0dc side by side on 16 cores each, twice.
+The virtual machine waited 90 to 310 s for its host's cores in each run, and was slower than the levels assumed: the first was already saturated. No answer was wrong.
+
+| Offered per second | Before: verified | MB/s | Requests per fetch | After: verified | MB/s | Requests per fetch | p50 of the verified, ms |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 101 | 73; 63 | 2.2; 1.6 | 18; 17 | **42; 56** | 1.3; 1.6 | 13; 12 | 499; 300 |
+| 135 | 69; 78 | 2.1; 2.2 | 20; 21 | 101; 76 | 2.9; 2.5 | 10; 11 | 369; 445 |
+| 203 | 84; 75 | 3.2; 2.7 | 22; 22 | 84; 128 | 3.0; 4.5 | 11; 10 | 707; 468 |
+| 326 | 76; 69 | 2.5; 2.1 | 25; 26 | 129; 128 | 4.5; 4.4 | 10; 10 | 491; 477 |
+| 650 | 72; 58 | 2.7; 1.9 | 28; 29 | 96; **48** | 2.9; 1.5 | 20; 23 | 502; 632 |
+| 1,606 | 16; 16 | 0.7; 0.7 | 34; 34 | 64; 55 | 2.3; 2.1 | 34; 34 | 530; 722 |
+
+**The target is missed.** The peak rose by half, and at 12 times that peak the mesh keeps 43 to 50% of its fetches and 47 to 51% of its bytes, against 70 and 50%.
+The last failure came 19 s after the overload, where it came after 23 to 25 s. HTTP requests fell from 364-810 per second to under 30.
+
+**At the capacity, shedding can lose.** In the first level, 20 to 30% failed where 4% had, at a p99 of 6 to 8 s. Background work delays the host there, and refusing wallets does not shorten that delay.
+Two earlier pairs, before a late request stopped getting a refusal, had the opposite sign and a tie. Their clients lagged by seconds in the last level, which is omitted.
+
+| Nodes; share of a core | Offered per second | Failed before; after, % | Verified before; after |
+| --- | --- | --- | --- |
+| 48; 0.35 | 96, 137, 252, 612 | 21, 59, 82, 91; 0, 0, 39, 78 | 49, 54, 38, 47; 85, 121, 123, 104 |
+| 100; 0.55 | 136, 181, 250, 608 | 0, 0, 0, 46; 0, 0, 2, 62 | 113, 150, 204, 280; 109, 151, 220, 192. In MB/s, the last is 6.6; 6.0 |
+
+**What stands in the way.** A shed request costs about 13 µs: 5.5 to read it, 4.7 for a third of a refusal through the link emulator, and 3 for closed connections. Wakeups add to that.
+At 10 requests for each of 9 refused fetches, that is 1.2 ms for each served one, which costs about 2.5. From about 5 times the capacity, the bootnodes cannot even read their requests, and their silence brings a fetch back to 20 to 34.
+In a profile at 3,600 shed requests per second, shedding had about a fifth of the nodes' CPU, offers and repair 16%, and the Go runtime's monitor thread 12%.
+
+A socket filter that drops two thirds of the initial requests in the kernel was tried with a fixed share, and not kept. At 512 fetches/s on 32 nodes it cut a fetch from 25 to 15 requests, but verified 34 against 30 per second, and the same bytes.
+More needs a narrower first wave, or a lookup that spreads new clients over more nodes.
 
 ### A full uplink
 
@@ -140,7 +170,15 @@ RESULTS
 On 4,180 nodes with production's traffic, 40 to 56% of the slot payloads met a refusal while uplinks were 4% used. That share alone could then start shedding, and a refused fetch would wait for a backoff in place of following a busy reply's alternatives.
 The utilization prevents that, and costs this test its gain: its mean has a half-life of 8 s, and a new node without a limit assumes 20 Mbit/s.
 
-UPLINK
+`scenario goodput --nodes 20 --blocks 200 --link reference,uplink=1Mbit` on real processes, one run each:
+
+| State | Peak per second | Offered | Verified | MB/s, and their peak | HTTP requests/s |
+| --- | --- | --- | --- | --- | --- |
+| Before | 64 | 294 | 125, mostly headers | 0.55 of 1.08 | 1,869 |
+| Shedding, and no fallback while two holders stay busy | 53 | 294 | 60 | 1.77 of 1.69 | 0 |
+| With the condition on utilization (kept) | 53 | 519 | 61 | 1.83 of 1.79 | 33 |
+
+So at 9.7 times the capacity of its uplinks, the mesh keeps 115% of the fetches and 102% of the bytes, and no fetch failed from 0.5 s after the overload.
 
 ### Requests during a pause (F530)
 

@@ -1,5 +1,7 @@
 # F82: an overload wastes throughput, and its effects outlast it (partly open)
 
+[Shedding](../overload.md#shedding-new-fetches) has since closed the CPU overload's two tests, and has the later attempts at the uplink's.
+
 **Found by:** `scenario recovery`; the runs are in [recovery-runs.md](../recovery-runs.md) and [own-lateness.md](../own-lateness.md). All figures below are from virtual time, in `test/stability`.
 
 ## Fetches fail after an uplink overload

@@ -38,18 +38,19 @@ func newGoodputScenario() Scenario {
 		Name:    "goodput",
 		Summary: "A load that rises to many times the capacity of nodes with little CPU or slow uplinks",
 		SetDefaults: func(o *Options) {
-			o.NodeCount = 100
-			o.Rate = 100
-			o.Source.BlockCount = 1000
+			o.NodeCount = 48
+			o.Rate = 40
+			o.Source.BlockCount = 400
+			o.WarmUp = 25 * time.Second // Repair first compares the published blocks.
 		},
 		AddFlags: func(flags *pflag.FlagSet) {
-			flags.Float64SliceVar(&r.rateFactors, "levels", []float64{1.5, 2, 3, 6, 12, 30},
+			flags.Float64SliceVar(&r.rateFactors, "levels", []float64{1.5, 2.5, 3.5, 5, 8, 16, 40},
 				"rising multiples of --rate, of which the first is below the capacity")
 			flags.DurationVar(&r.levelDuration, "level-duration", 20*time.Second,
 				"length of each level, whose second half is measured")
 			flags.IntVar(&r.nodeCoreCount, "node-cores", 1,
 				"run the nodes on the first `N` cores, and all other processes on the others")
-			flags.Float64Var(&r.coreShare, "core-share", 1,
+			flags.Float64Var(&r.coreShare, "core-share", 0.35,
 				"leave the nodes only this `SHARE` of each of their cores; below 1 it needs CAP_SYS_NICE")
 		},
 		CompleteOptions: func(o *Options) { o.Duration = r.getLevelStart(len(r.rateFactors)) + goodputRecoveryTime },
