@@ -104,6 +104,7 @@ export class NuvolaClient {
   readonly #buckets = new BucketReader({
     client: this,
     getView: () => this.#getLeasedView(),
+    confirmSigners: (signal) => this.#runUnderAnchor(this.#anchor, signal, () => Promise.resolve()),
     fetchKey: (key, options) => this.#fetchKey(this.#anchor, { ...key, anchor: this.#anchor }, options),
     runQuery: (buildQuery, { signal, onTrace }) => this.#runQuery(buildQuery({
       anchor: this.#anchor, leases: this.#leases, timeoutMs: this.#timeoutMs, onTrace,

@@ -68,6 +68,7 @@ class FakeChain {
   #onHead: ((head: Piece) => void) | undefined;
 
   readonly reader = new BucketReader({
+    confirmSigners: () => Promise.resolve(),
     client: {
       network: { indexFromBlock: 0 },
       fetchPiece: () => Promise.resolve(this.#getHead()),

@@ -30,6 +30,8 @@ const MAX_REORGANIZATION_COUNT = 3;
 export interface IndexSource {
   client: NuvolaClient;
   getView: () => View | undefined;
+  /** Waits for the check of the lease, if one is due. */
+  confirmSigners: (signal: AbortSignal) => Promise<void>;
   fetchKey: (key: Key, options: FetchOptions) => Promise<Piece>;
   runQuery: <T>(buildQuery: (context: QueryContext) => Query<T>, options: FetchOptions) => Promise<T>;
 }

@@ -88,6 +88,8 @@ export function readCandidates(
       isEmpty(plan.blocks) ? [] : readAddressBuckets(reader, address, plan.blocks.first, last, options),
       stored.readRuns(plan.runs, blocks),
     ]);
+    // Neither a header under the lease's root nor a cached bucket has waited for that.
+    await reader.source.confirmSigners(options.signal);
     view.checkSigners();
     if (!descendsFromRuns(last, buckets, plan.runs)) throw new ReplacedError();
     const candidates = [...groupPositions(lists.flat()), ...convertBuckets(buckets, address)];
