@@ -33,7 +33,7 @@ Each holder waits 30 s for each closer one. In the test with 24 nodes, the offer
 ## Expiry
 
 A node cannot be told that a run is saved: the bridge is untrusted, and anybody can get the signed root, which every page contains. A day after a false announcement, all smaller runs would be gone.
-So a node first looks up 4 random pages of the successor. That costs 4 lookups in 14 hours.
+So a node first looks up 4 random pages of the successor. That costs 4 lookups in 14 hours. The [review](stored-runs-review.md) broke this rule, and has its replacement.
 
 Contained runs are not repaired. Nodes learn of a successor at different times, so a newcomer would offer its pages to 64 nodes that decline them, every 10 minutes for a day.
 
