@@ -34,7 +34,8 @@ func buildTransfer(nonce uint64, recipient common.Address) *types.Transaction {
 }
 
 // buildTransferChain returns blockCount blocks with transfers. Each of those logs its recipient as a topic.
-func buildTransferChain(t *testing.T, blockCount int64, transfers map[int64]types.Transactions) (blocks []ledger.Block) {
+func buildTransferChain(t *testing.T, blockCount int64, transfers map[int64]types.Transactions) []ledger.Block {
+	var blocks []ledger.Block
 	var parentHash ledger.Hash
 	for number := range blockCount {
 		var receipts types.Receipts
@@ -64,7 +65,8 @@ func TestCollidingFingerprintsOnADevnet(t *testing.T) {
 	t.Parallel()
 	var colliding [2][2]*types.Transaction
 	for pairIndex, nonces := range collidingNonces {
-		pair := [2]*types.Transaction{buildTransfer(nonces[0], common.Address{7}), buildTransfer(nonces[1], common.Address{7})}
+		recipient := common.Address{7}
+		pair := [2]*types.Transaction{buildTransfer(nonces[0], recipient), buildTransfer(nonces[1], recipient)}
 		if index.ComputeFingerprint(pair[0].Hash().Bytes()) != index.ComputeFingerprint(pair[1].Hash().Bytes()) {
 			t.Fatalf("the transactions with nonces %v do not collide", nonces)
 		}

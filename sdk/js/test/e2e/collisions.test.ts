@@ -27,7 +27,8 @@ test('a lookup skips the transaction whose fingerprint only collides', async () 
 test('a history and a log query omit the transactions of a colliding address', async () => {
   for (const [address, hashes] of Object.entries(EXPECTED.histories)) {
     const { blocks } = await client.fetchHistory(address, 0);
-    assert.deepEqual(blocks.flatMap(({ transactions }) => transactions.map(({ transaction }) => transaction.hash)), hashes);
+    const listed = blocks.flatMap(({ transactions }) => transactions);
+    assert.deepEqual(listed.map(({ transaction }) => transaction.hash), hashes);
     const filter = { fromBlock: '0x0', topics: [`0x${address.slice(2).padStart(64, '0')}`] };
     const logs = await new NuvolaProvider(client).request({ method: 'eth_getLogs', params: [filter] });
     assert.deepEqual((logs as { transactionHash: Hex }[]).map(({ transactionHash }) => transactionHash), hashes);
