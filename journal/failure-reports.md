@@ -106,7 +106,22 @@ Neither was cut. The table and its sessions are about 1.5 MB by calculation, so 
 ## The pause of all nodes
 
 `TestMeshRecoversWhenTheTriggerEnds/all_nodes_pause` depends on the random phase of the aligned timers, which all nodes of one test process share.
-With that phase fixed at 11 to 12 s, it failed 3 of 6 runs before these changes and 3 of 6 after. At 7 other phases it passed in both. In the failing runs, probes began early in the pause and failed. The rest of the excess was not traced.
+With that phase fixed at 11 to 12 s, it failed 3 of 6 runs before these changes and 3 of 6 after. At 7 other phases it passed in both. In the failing runs, probes began early in the pause and failed. The rest of the excess was not traced then.
+
+**Cause.** Counted by sender and type, the clients' datagrams were the same in every run. The excess was up to 5 MB of QUIC between nodes, in the 3 s after the pause.
+A node whose probes had failed during the pause took about 12 of its 39 peers for down, saw records below 8 copies, and repaired them unpaced before it had probed those peers again.
+A home node whose router restarts would do the same.
+
+**Fix.** The first contact after 4 or more failures without any contact marks the return of the node's link. For 5 s its repair then offers no record.
+That applies at most once a minute, so that neither a flapping link nor a survivor with few contacts stops repairing. The check follows the offer's inventory, whose answer is often that first contact.
+
+| Datagrams per fetch, against a limit of 3 times the usual | Runs at fixed phases | Failed | Worst |
+| --- | --- | --- | --- |
+| Before | 30, mostly at 3 s and 11 to 12 s | 9 | 3.5 |
+| After | 12, of which 8 at those phases | 0 | 2.5 |
+
+**Cost.** Repair can start 5 s later after an outage that looks like one of the node's own link.
+**Not chosen.** Waiting while the endpoint is late covers only 1 to 2 s after a pause and no outage of a link, and would stop urgent repair in a long CPU overload. It was not built.
 
 ## Changed tests
 

@@ -107,6 +107,10 @@ func (r *Repairer) sendOffers(ctx context.Context, peer recipient, queue []uint6
 		if err := r.newInquirer(peer).queryHoldings(ctx, checked); err != nil {
 			return err
 		}
+		// The inventory's answer may be the first contact after an outage of the link, so this check follows it.
+		if r.Table.IsLinkSettling(time.Now()) {
+			break
+		}
 		items, size, takenCount := r.takeBatch(peer, checked)
 		if queue = queue[takenCount:]; len(items) == 0 {
 			continue

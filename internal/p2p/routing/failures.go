@@ -26,6 +26,13 @@ const (
 	linkEvidenceWindow = liveness.MinProbeTimeout * 3 / 2
 	// The link must have been up since the probe's last ping, which is lastPingAge before its failure.
 	lastPingAge = liveness.MinProbeTimeout / 2
+	// minLinkOutageFailureCount failures without any contact show that the link was down. Where it is up,
+	// the first failure starts probes that are answered.
+	minLinkOutageFailureCount = 4
+	// linkSettleTime is how long a node whose link has returned takes to probe those peers again.
+	linkSettleTime = 5 * time.Second
+	// minLinkSettleInterval bounds the share of the time for which a flapping link, or few survivors, delay repair.
+	minLinkSettleInterval = time.Minute
 )
 
 // reportState summarizes the neighborhood. updateReportState computes it.
@@ -43,6 +50,10 @@ type linkEvidence struct {
 	firstContactTime, lastContactTime time.Time
 	// lastFailed is the peer of the latest failure. Its probe may have been the node's only traffic.
 	lastFailed *Peer
+	// failureCount probes have failed since lastContactTime.
+	failureCount int
+	// returnTime is that of the first contact after an outage of the link.
+	returnTime time.Time
 }
 
 func (e *linkEvidence) observeFailure(failed *Peer, now time.Time) {
@@ -50,17 +61,29 @@ func (e *linkEvidence) observeFailure(failed *Peer, now time.Time) {
 		failed.isReportable = true
 	}
 	e.lastFailed = failed
+	e.failureCount++
 }
 
 func (e *linkEvidence) observeContact(now time.Time) {
 	if now.Sub(e.lastContactTime) > linkEvidenceWindow {
 		e.firstContactTime = now
+		if e.failureCount >= minLinkOutageFailureCount && now.Sub(e.returnTime) >= minLinkSettleInterval {
+			e.returnTime = now
+		}
 		if failed := e.lastFailed; failed != nil && now.Sub(failed.LastFailure) <= linkEvidenceWindow {
 			failed.isReportable = true
 		}
 	}
 	e.lastContactTime = now
 	e.lastFailed = nil
+	e.failureCount = 0
+}
+
+// IsLinkSettling reports whether the node's own link has just returned, so that live peers may still count as down.
+func (t *Table) IsLinkSettling(now time.Time) bool {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return now.Sub(t.link.returnTime) < linkSettleTime
 }
 
 // sendsReports is false for a node of e161c7d.
