@@ -47,6 +47,7 @@ The last change is needed because full nodes take no pages. The fallback to 16 s
 
 Its times were useless: they rose by over a second after the first few wallets in every variant, probably because the test's checkpoint aged.
 **Wrong guess:** that only final blocks matter. With bulk reads for those alone the scenario took 1.2 MB, because its few large new blocks have about half of all transactions.
+The scenario's median and worst of 20 went from 2.7 and 5.4 s with 1.53 MB, to 2.5 and 6.2 s with 1.21 MB, and then to 2.3 and 5.5 s with 0.99 MB. The cause of the worst times was not traced.
 
 ## Watching
 
