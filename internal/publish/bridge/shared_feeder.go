@@ -55,6 +55,7 @@ func (f *feeder) feedUnits(ctx context.Context) error {
 			claims = append(claims, f.tracker.claimKeys(unit.keys)...)
 		}
 	})
+	claims = append(claims, f.tracker.claimKeys(f.listLateTileKeys())...)
 	if err = f.feedClaims(ctx, claims); err == nil && !isStarting {
 		timing.Sleep(ctx, unitCheckInterval)
 	}
@@ -94,6 +95,16 @@ func (f *feeder) listUnitKeys(ctx context.Context, unitIndex int) (keys []record
 	return keys, true, nil
 }
 
+// listLateTileKeys returns the range's last tile if that is full and ends after the range. It may
+// have filled after another bridge saved its unit, so each bridge publishes it.
+func (b *bridge) listLateTileKeys() []recordKey {
+	key := getTileKey(b.Last)
+	if key.getLastBlock() == b.Last || !isTileFull(b.tracker.getState(), b.Last) {
+		return nil
+	}
+	return []recordKey{key}
+}
+
 // finishUnits releases the claims of each saved unit, and lets the cursor pass the range once all are saved.
 func (b *bridge) finishUnits(ctx context.Context) error {
 	for timing.Sleep(ctx, unitCheckInterval) {
@@ -104,7 +115,8 @@ func (b *bridge) finishUnits(ctx context.Context) error {
 				}
 			}
 		})
-		if b.shared.countSavedBlocks() > b.Last-b.First {
+		isFinal := b.tracker.getState().Version().Size > b.Last
+		if b.shared.countSavedBlocks() > b.Last-b.First && isFinal && b.tracker.areKeysSaved(b.listLateTileKeys()) {
 			b.tracker.skipRange()
 			return nil
 		}

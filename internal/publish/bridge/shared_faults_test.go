@@ -1,0 +1,151 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/commitment"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
+	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// checkSaved requires network.SavedCopies of each of blocks, and of each of their tiles that is full.
+func (f *fixture) checkSaved(blocks units.BlockRange) {
+	f.t.Helper()
+	state, _ := f.FetchState(f.t.Context(), nil)
+	for number := blocks.First; number <= blocks.Last; number++ {
+		if ranks := f.listHolderRanks(f.getBlockID(number)); len(ranks) < network.SavedCopies {
+			f.t.Fatalf("block %d has the holders %v, expected %d", number, ranks, network.SavedCopies)
+		}
+		index := number / commitment.TileSize
+		if ranks := f.listHolderRanks(content.TileID(index)); isTileFull(state, number) && len(ranks) < network.SavedCopies {
+			f.t.Fatalf("tile %d has the holders %v, expected %d", index, ranks, network.SavedCopies)
+		}
+	}
+}
+
+func TestSharedRangeSavesATileThatFillsAfterItsUnit(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		ledgerConfig := synthetic.Config{BlockCount: 2*commitment.TileSize - 10, BlockInterval: 100 * time.Millisecond}
+		g := &bridgeGroup{fixture: newFixture(t, 20, ledgerConfig), size: 1}
+		g.config.Last = 400
+		// The first run ends when the unit of tile 1 is saved. The tile then fills, and the range is still incomplete.
+		g.config.DataDirectory = t.TempDir()
+		tileUnit := int(content.TileID(1).Position() / (1 << 64 / sliceCount))
+		g.size = sliceCount
+		if g.startMember(tileUnit, 0, 2*time.Second)() == nil {
+			t.Fatal("the range was complete before the tile was full")
+		}
+		var stored sharedDocument
+		_, err := readDocument(filepath.Join(g.config.DataDirectory, "shared-0-400.json"), &stored, &stored.Version)
+		if err != nil || stored.States[tileUnit] != unitSaved {
+			t.Fatalf("got states %v and error %v, expected unit %d to be saved", stored.States, err, tileUnit)
+		}
+		time.Sleep(20 * time.Second)
+		if !isTileFull(g.commitSource(), g.config.Last) {
+			t.Fatal("the last tile is not full")
+		}
+		g.size = 1
+		if err := g.startMember(0, 0, time.Minute)(); err != nil {
+			t.Fatal(err)
+		}
+		g.checkSaved(units.BlockRange{Last: g.config.Last})
+	})
+}
+
+// Bridges with different N are killed and restarted at random times, while the mesh is partitioned or full.
+func TestSharedRangeIsSavedWheneverABridgeSucceeds(t *testing.T) {
+	runCases(t, map[string]func(index int, node *fakeNode, isFaulty bool){
+		"partition": func(index int, node *fakeNode, isFaulty bool) { node.isUnreachable = isFaulty && index%3 != 0 },
+		"full mesh": func(_ int, node *fakeNode, isFaulty bool) {
+			node.outcome = replication.OutcomeConfirmed
+			if isFaulty {
+				node.outcome = replication.OutcomeDeclined
+			}
+		},
+	}, func(t *testing.T, setFault func(int, *fakeNode, bool)) {
+		g := &bridgeGroup{fixture: newFixture(t, 30, synthetic.Config{BlockCount: 800})}
+		blocks := units.BlockRange{First: 250, Last: 520}
+		g.config.SetRanges(units.RangeList{blocks})
+		g.config.Forwards = true
+		directories := []string{t.TempDir(), t.TempDir(), t.TempDir()}
+		random := rand.New(rand.NewPCG(1, 2))
+		for round := 0; ; round++ {
+			var results []func() error
+			for index, directory := range directories {
+				g.config.DataDirectory = directory
+				g.size = len(directories) + random.IntN(3)
+				lifetime := time.Duration(random.Int64N(int64(round+1) * int64(3*time.Second)))
+				results = append(results, g.startMember(index, 100*time.Millisecond, lifetime))
+			}
+			time.Sleep(time.Duration(random.Int64N(int64(2 * time.Second))))
+			g.updateNodes(func(index int, node *fakeNode) { setFault(index, node, round < 4) })
+			hasSucceeded := false
+			for _, waitForResult := range results {
+				if waitForResult() == nil {
+					g.checkSaved(blocks)
+					hasSucceeded = true
+				}
+			}
+			g.updateNodes(func(index int, node *fakeNode) { setFault(index, node, false) })
+			if hasSucceeded {
+				return
+			}
+			if round == 20 {
+				t.Fatal("no bridge has saved the range in 20 rounds")
+			}
+		}
+	})
+}
+
+func TestForeignOrMalformedProgressSavesNothing(t *testing.T) {
+	runCases(t, map[string]func(*sharedDocument){
+		"other network": func(document *sharedDocument) { document.Job = "ff" + document.Job },
+		"other version": func(document *sharedDocument) { document.Version++ },
+		"short states":  func(document *sharedDocument) { document.States = document.States[1:] },
+		"long states":   func(document *sharedDocument) { document.States = append(document.States, unitSaved) },
+		"empty":         func(document *sharedDocument) { *document = sharedDocument{} },
+		"most claims": func(document *sharedDocument) {
+			document.States = slices.Repeat([]unitState{unitSaved - 1}, len(document.States))
+		},
+	}, func(t *testing.T, modifyDocument func(*sharedDocument)) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 40})
+		f.config.DataDirectory = t.TempDir()
+		f.config.PeerURLs = []string{"http://peer"}
+		f.config.Part = units.Part{Count: 1}
+		var document sharedDocument
+		f.config.fetchJSON = func(_ context.Context, _ string, value any) error {
+			encoded, _ := json.Marshal(document)
+			return json.Unmarshal(encoded, value)
+		}
+		opened, err := openBridge(f.config, f, new(transport.Counters))
+		if err != nil {
+			t.Fatal(err)
+		}
+		opened.closeFiles()
+		document = opened.shared.getDocument()
+		document.States = slices.Repeat([]unitState{unitSaved}, len(document.States))
+		modifyDocument(&document)
+		if err := writeDocument(opened.shared.path, document); err != nil {
+			t.Fatal(err)
+		}
+		// The cursor of a part has passed the blocks of the other parts.
+		partCursor := []byte(`{"version":1,"next_block":40}`)
+		cursorPath := filepath.Join(f.config.DataDirectory, "cursor-0-39-part-0-0-of-1.json")
+		if err := os.WriteFile(cursorPath, partCursor, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		f.publishRange(time.Minute)
+		f.checkSaved(units.BlockRange{Last: 39})
+	})
+}
