@@ -1,8 +1,11 @@
 package node
 
 import (
+	"context"
+	"net/netip"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
@@ -12,11 +15,24 @@ import (
 const ownerRankMargin = 4
 
 func (n *node) buildForwarder(sender replication.Sender) *replication.Forwarder {
-	sender.Throttle = n.uplink.NewBurstThrottle(uplink.PriorityBackground)
+	sender.Throttle = n.limitToFullService(n.uplink.NewBurstThrottle(uplink.PriorityBackground))
+	sender.UrgentThrottle = n.limitToFullService(sender.UrgentThrottle)
 	return replication.NewForwarder(replication.ForwarderNode{
-		Archive: n.archive, Sender: &sender, IsOwner: n.isOwner,
-		CanForward: func() bool { return n.meter.GetService() == uplink.ServiceFull },
+		Archive: n.archive, Sender: &sender, IsOwner: n.isOwner, CanForward: n.hasFullService,
 	})
+}
+
+func (n *node) hasFullService() bool { return n.meter.GetService() == uplink.ServiceFull }
+
+// limitToFullService ends the transfers in progress too. Concurrent requests
+// could otherwise spend the monthly upload, and make the node withdraw as a holder.
+func (n *node) limitToFullService(throttle transport.Throttle) transport.Throttle {
+	return func(ctx context.Context, to netip.AddrPort, byteCount int) (int, error) {
+		if !n.hasFullService() {
+			return 0, uplink.ErrBudgetSpent
+		}
+		return throttle(ctx, to, byteCount)
+	}
 }
 
 // isOwner reports whether recipient is a usable peer that has position in its core, or is among the closest to it.
