@@ -32,6 +32,9 @@ const (
 type admission struct {
 	transferCounts [priorityCount]int
 	byteCounts     [priorityCount]int
+	// stalledCounts of the transfers are stalled. They are no part of minTransferCount,
+	// because they end only once other transfers have placed their records.
+	stalledCounts [priorityCount]int
 	// deliveredBytes decays exponentially over throughputPeriod, as of deliveryTime.
 	deliveredBytes float64
 	deliveryTime   time.Time
@@ -51,7 +54,7 @@ func newAdmission() admission {
 // admitTransfer reports whether a transfer to owner may start, and accounts for its handshake.
 func (a *admission) admitTransfer(owner *peer, level priority, now time.Time) bool {
 	count := a.transferCounts[level]
-	if count >= maxTransferCount || count >= minTransferCount && a.isByteLimitReached(level) {
+	if count >= maxTransferCount || count-a.stalledCounts[level] >= minTransferCount && a.isByteLimitReached(level) {
 		return false
 	}
 	if level != priorityCrowd && a.window.isFull(count) {
@@ -78,7 +81,16 @@ func (a *admission) addTransfer(started *transfer) {
 	a.byteCounts[started.priority] += started.byteCount
 }
 
+func (a *admission) markStalled(overdue *transfer) {
+	overdue.isStalled = true
+	a.stalledCounts[overdue.priority]++
+	a.window.increaseSize() // Otherwise a few slow peers could fill it.
+}
+
 func (a *admission) removeTransfer(finished *transfer, isDelivered bool, now time.Time) {
+	if finished.isStalled {
+		a.stalledCounts[finished.priority]--
+	}
 	a.transferCounts[finished.priority]--
 	a.byteCounts[finished.priority] -= finished.byteCount
 	a.deliveredBytes *= math.Exp(-now.Sub(a.deliveryTime).Seconds() / throughputPeriod.Seconds())

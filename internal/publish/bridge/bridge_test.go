@@ -29,6 +29,10 @@ func runCases[T any](t *testing.T, cases map[string]T, runCase func(*testing.T, 
 }
 
 func TestLoadedMeshGetsExactlyTheClosestOwners(t *testing.T) {
+	runInBothModes(t, testLoadedMeshGetsExactlyTheClosestOwners)
+}
+
+func testLoadedMeshGetsExactlyTheClosestOwners(t *testing.T, newFixture fixtureFactory) {
 	runCases(t, map[string]func(*fixture, int, *fakeNode){
 		"idle":            func(*fixture, int, *fakeNode) {},
 		"unevenly slow":   func(_ *fixture, index int, node *fakeNode) { node.latency = time.Duration(4+index%4) * time.Second },
@@ -46,6 +50,10 @@ func TestLoadedMeshGetsExactlyTheClosestOwners(t *testing.T) {
 }
 
 func TestFaultyOwnersAreReplaced(t *testing.T) {
+	runInBothModes(t, testFaultyOwnersAreReplaced)
+}
+
+func testFaultyOwnersAreReplaced(t *testing.T, newFixture fixtureFactory) {
 	runCases(t, map[string]func(*fakeNode){
 		"dead":          func(node *fakeNode) { node.latency, node.err = 3*time.Second, transport.ErrTimeout },
 		"paused":        func(node *fakeNode) { node.latency = time.Hour },
@@ -77,6 +85,10 @@ func TestBackfillSendsEachOwnerAboutOneBatch(t *testing.T) {
 }
 
 func TestBlockedPublishingResumes(t *testing.T) {
+	runInBothModes(t, testBlockedPublishingResumes)
+}
+
+func testBlockedPublishingResumes(t *testing.T, newFixture fixtureFactory) {
 	type shortage struct {
 		nodeCount     int
 		restrictNode  func(*fakeNode)
@@ -107,6 +119,10 @@ func TestBlockedPublishingResumes(t *testing.T) {
 }
 
 func TestFullMeshGivesNewSpaceToOldestBlocks(t *testing.T) {
+	runInBothModes(t, testFullMeshGivesNewSpaceToOldestBlocks)
+}
+
+func testFullMeshGivesNewSpaceToOldestBlocks(t *testing.T, newFixture fixtureFactory) {
 	runCases(t, map[string]synthetic.Config{
 		"backfill":   {BlockCount: 1500},
 		"new blocks": {BlockCount: 50, BlockInterval: 50 * time.Millisecond},
@@ -169,6 +185,10 @@ func TestPendingBlocksArePlacedAgainAfterReorganization(t *testing.T) {
 }
 
 func TestNewBlockOvertakesBackfill(t *testing.T) {
+	runInBothModes(t, testNewBlockOvertakesBackfill)
+}
+
+func testNewBlockOvertakesBackfill(t *testing.T, newFixture fixtureFactory) {
 	runInBubble(t, func(t *testing.T) {
 		const blockCount = 1000 * transfersPerQueue // 8 rounds of full batches.
 		f := newFixture(t, 16, synthetic.Config{BlockCount: blockCount, BlockInterval: time.Second})
@@ -232,6 +252,10 @@ func TestUnsuitableSourceIsAnError(t *testing.T) {
 }
 
 func TestCursorResumesOnlyAnUnfinishedRange(t *testing.T) {
+	runInBothModes(t, testCursorResumesOnlyAnUnfinishedRange)
+}
+
+func testCursorResumesOnlyAnUnfinishedRange(t *testing.T, newFixture fixtureFactory) {
 	runInBubble(t, func(t *testing.T) {
 		f := newFixture(t, 20, synthetic.Config{BlockCount: 400})
 		f.config.DataDirectory, f.config.Source = t.TempDir(), faultySource{f.source, 300, failRead}

@@ -50,6 +50,10 @@ func (f *fixture) assertCoresHold(nodes []*fakeNode, id content.ID) {
 }
 
 func TestSurroundedRecordIsSavedOnEveryHonestCoreNode(t *testing.T) {
+	runInBothModes(t, testSurroundedRecordIsSavedOnEveryHonestCoreNode)
+}
+
+func testSurroundedRecordIsSavedOnEveryHonestCoreNode(t *testing.T, newFixture fixtureFactory) {
 	for name, radius := range map[string]uint64{"clumped": 1 << 40, "spread": placement.ComputeCoreRadius(16, 300)} {
 		t.Run(name, func(t *testing.T) {
 			runCases(t, map[string]func(*fakeNode){

@@ -16,6 +16,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/internal/history/source"
 	"github.com/nuvola-mesh/nuvola/ledger"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -133,12 +134,17 @@ func (f *feeder) submitRecord(ctx context.Context, described descriptor) error {
 		return err
 	}
 	weight := min(int64(memorySize)+taskOverhead, f.budget)
+	isForwarded := f.priority == priorityBackfill && f.Forwards
+	if isForwarded {
+		current, _ := f.membership.getValue()
+		weight = max(weight, f.budget/int64(maxRecordsPerNode*max(len(current.nodes), network.SavedCopies)))
+	}
 	if err := f.memory.Acquire(ctx, weight); err != nil {
 		return err
 	}
 	submitted := &task{
 		item: item, position: described.position, priority: f.priority, isRevoked: described.isRevoked.Load,
-		isForwarded: f.priority == priorityBackfill && f.Forwards,
+		isForwarded: isForwarded,
 		onSaved:     func() { f.tracker.markSaved(described.claim) },
 		onSent:      func() { f.tracker.markSent(described.claim) },
 		onFinished: func() {

@@ -90,6 +90,20 @@ func newFixture(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fix
 	return f
 }
 
+type fixtureFactory func(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fixture
+
+// runInBothModes runs test with bridges that send every copy, and with bridges that have them forwarded.
+func runInBothModes(t *testing.T, test func(*testing.T, fixtureFactory)) {
+	t.Run("direct", func(t *testing.T) { test(t, newFixture) })
+	t.Run("forwarding", func(t *testing.T) {
+		test(t, func(t *testing.T, nodeCount int, ledgerConfig synthetic.Config) *fixture {
+			f := newFixture(t, nodeCount, ledgerConfig)
+			f.config.Forwards = true
+			return f
+		})
+	})
+}
+
 func (f *fixture) addNodes(count int) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()

@@ -24,6 +24,9 @@ const (
 	// fill a home uplink for 2 s, and small ones mostly wait for round trips.
 	maxForwardBytesPerPeer = 4 * forwarderBatchSize
 	maxForwardsPerPeer     = 16
+	// At most maxRecordsPerNode forwarded records for each node are in flight. Forwarders store them
+	// before the other owners store older ones, so this bounds the space that they take from those.
+	maxRecordsPerNode = 32
 	// maxForwardCount bounds the requests to all forwarders.
 	maxForwardCount = 2048
 	// drainTimeFactor allows for transfers that get less than an equal share of the uplink.
@@ -135,6 +138,14 @@ func (s *scheduler) replaceLateForwarders(now time.Time) {
 				s.planTask(attempt.task, now)
 			}
 		}
+	}
+}
+
+// probeOwners sends one record of a failed offer to all its owners, if no node has confirmed any since that offer
+// began. Otherwise a mesh whose nodes all fail would be tried only forwarderCount nodes at a time.
+func (s *scheduler) probeOwners(failed transferResult) {
+	if first := failed.copies[0]; first.ranking.IsForwardable && s.hedging.lastCompletionTime.Before(failed.startTime) {
+		first.task.isForwarded = false
 	}
 }
 

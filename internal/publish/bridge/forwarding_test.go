@@ -129,3 +129,43 @@ func TestRelayedProofOfAnUnreachableAddressIsNoCopy(t *testing.T) {
 		f.checkCopies(100, 48)
 	})
 }
+
+// The forwarders relay proofs for both sides of the partition, but the bridge reaches only one.
+func TestPartitionDuringForwardingSavesNothing(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const blockCount = 300
+		f := newFixture(t, 100, synthetic.Config{BlockCount: blockCount})
+		f.config.Forwards = true
+		f.updateNodes(func(_ int, node *fakeNode) { node.forwarding = forwardingImpersonating })
+		b, waitForResult := f.startBridge(3 * time.Minute)
+		for f.listHolderRanks(f.getBlockID(0)) == nil {
+			time.Sleep(tickInterval)
+		}
+		f.keepReachable(45)
+		time.Sleep(time.Minute)
+		assertCutOff(t, b, 0)
+		f.keepReachable(100)
+		if err := waitForResult(); err != nil {
+			t.Fatal(err)
+		}
+		f.checkSaved(b.getRange())
+	})
+}
+
+func TestStalledTransfersLeaveRoomForOthers(t *testing.T) {
+	limits, now := newAdmission(), time.Now()
+	var transfers []*transfer
+	for range minTransferCount {
+		transfers = append(transfers, &transfer{priority: priorityBackfill, byteCount: 1})
+		limits.addTransfer(transfers[len(transfers)-1])
+	}
+	limits.markStalled(transfers[0])
+	if !limits.admitTransfer(new(peer), priorityBackfill, now) {
+		t.Error("a stalled transfer keeps its replacement from starting")
+	}
+	limits.addTransfer(&transfer{priority: priorityBackfill, byteCount: 1})
+	limits.removeTransfer(transfers[0], false, now)
+	if limits.admitTransfer(new(peer), priorityBackfill, now) {
+		t.Errorf("a transfer starts beside %d that are not stalled", minTransferCount)
+	}
+}

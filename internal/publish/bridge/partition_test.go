@@ -17,6 +17,10 @@ import (
 )
 
 func newGrowingFixture(t *testing.T, blockInterval time.Duration) *fixture {
+	return fixtureFactory(newFixture).newGrowingFixture(t, blockInterval)
+}
+
+func (newFixture fixtureFactory) newGrowingFixture(t *testing.T, blockInterval time.Duration) *fixture {
 	f := newFixture(t, 200, synthetic.Config{BlockCount: 10, BlockInterval: blockInterval})
 	f.config.Last = units.NoLastBlock
 	return f
@@ -60,6 +64,10 @@ func assertAllSaved(t *testing.T, b *bridge) {
 }
 
 func TestMinoritySavesNothingAndHealsOntoClosestNodes(t *testing.T) {
+	runInBothModes(t, testMinoritySavesNothingAndHealsOntoClosestNodes)
+}
+
+func testMinoritySavesNothingAndHealsOntoClosestNodes(t *testing.T, newFixture fixtureFactory) {
 	type partition struct {
 		percent  int
 		duration time.Duration
@@ -67,7 +75,7 @@ func TestMinoritySavesNothingAndHealsOntoClosestNodes(t *testing.T) {
 	runCases(t, map[string]partition{
 		"5%": {5, time.Minute}, "30%": {30, time.Minute}, "45%": {45, time.Minute}, "30% briefly": {30, 4 * time.Second},
 	}, func(t *testing.T, testCase partition) {
-		f := newGrowingFixture(t, time.Second)
+		f := newFixture.newGrowingFixture(t, time.Second)
 		b, _ := f.startBridge(time.Hour)
 		assertAllSaved(t, b)
 		savedCount := b.getStatus().SavedCount

@@ -133,6 +133,7 @@ func (s *scheduler) finishTransfer(result transferResult, now time.Time) {
 	case errors.Is(result.err, record.ErrInvalidConfirmation):
 		s.suspendPeer(owner, maxSuspension, now)
 	case result.err != nil:
+		s.probeOwners(result)
 		s.suspendPeer(owner, minSuspension, now)
 	case result.forwarder == nil:
 		s.applyPermits(result, now)
@@ -176,8 +177,7 @@ func (s *scheduler) applyOutcomes(result transferResult, now time.Time) {
 func (s *scheduler) hedgeTransfers(now time.Time) (obsolete []*transfer) {
 	s.replaceLateForwarders(now)
 	for _, overdue := range s.hedging.selectOverdue(s.transfers, now) {
-		overdue.isStalled = true
-		s.admission.window.increaseSize() // Otherwise a few slow peers could fill it.
+		s.admission.markStalled(overdue)
 		for _, attempt := range overdue.copies {
 			attempt.hasFailed = true
 		}

@@ -68,8 +68,12 @@ func (l *readLog) takeNumbers() (numbers []uint64) {
 }
 
 func TestCutOffBridgeSendsEveryBlockAndThenPlacesNewestFirst(t *testing.T) {
+	runInBothModes(t, testCutOffBridgeSendsEveryBlockAndThenPlacesNewestFirst)
+}
+
+func testCutOffBridgeSendsEveryBlockAndThenPlacesNewestFirst(t *testing.T, newFixture fixtureFactory) {
 	runCases(t, map[string]int{"2%": 2, "30%": 30, "50%": 50}, func(t *testing.T, percent int) {
-		f := newGrowingFixture(t, 500*time.Millisecond)
+		f := newFixture.newGrowingFixture(t, 500*time.Millisecond)
 		reads := &readLog{Source: f.source}
 		f.config.Source = reads
 		b, _ := f.startBridge(time.Hour)

@@ -14,6 +14,11 @@ import (
 )
 
 func TestBridgesShareSlowUplink(t *testing.T) {
+	t.Run("direct", func(t *testing.T) { testBridgesShareSlowUplink(t, false) })
+	t.Run("forwarding", func(t *testing.T) { testBridgesShareSlowUplink(t, true) })
+}
+
+func testBridgesShareSlowUplink(t *testing.T, forwards bool) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		const blockCount = 8
 		source, err := synthetic.Open(synthetic.Config{BlockCount: blockCount, BlockSize: 150_000, LiveBlockSize: 150_000})
@@ -29,7 +34,10 @@ func TestBridgesShareSlowUplink(t *testing.T) {
 		var bridges errgroup.Group
 		for range 2 {
 			bridges.Go(func() error {
-				return Run(ctx, Config{Network: mesh.Config, Source: source, Last: blockCount - 1, Logger: slog.New(slog.DiscardHandler), WrapSocket: mesh.NewSocketWrapper(host)})
+				return Run(ctx, Config{
+					Network: mesh.Config, Source: source, Last: blockCount - 1, Forwards: forwards,
+					Logger: slog.New(slog.DiscardHandler), WrapSocket: mesh.NewSocketWrapper(host),
+				})
 			})
 		}
 		testmesh.RequireNoError(t, bridges.Wait())
