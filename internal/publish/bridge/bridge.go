@@ -17,8 +17,8 @@
 // Beside the files of package chain, the data directory has one cursor for each
 // unfinished range, in cursor-FIRST-LAST.json: {"version": 1, "next_block": N}.
 // A Selection adds -ranges-DIGEST and -part-I-J-of-N to that name.
-// A shared range also has shared-FIRST-LAST.json: {"version": 1, "job": TEXT, "states": BASE64},
-// with one byte for each unit.
+// A shared range also has shared-FIRST-LAST.json: {"version": 1, "job": TEXT, "run": N, "states": BASE64},
+// with one byte for each unit. Its end leaves finished-FIRST-LAST.json: {"version": 1, "next_run": N}.
 // The known size of the mesh is in mesh-size.json: {"version": 1, "node_count": N}.
 // Tiles that the nodes need are in skipped-tiles.json: {"version": 1, "tile_indexes": [N, ...]}.
 // Each file also has "crc32", the checksum of its other fields as compact JSON with sorted keys.
@@ -213,7 +213,11 @@ func openBridge(config Config, destination mesh, traffic *transport.Counters) (*
 		signerURLs = b.Network.SignerURLs
 	}
 	b.collector = signer.NewCollector(b.signers, signerURLs, b.follower)
-	b.tracker = newTracker(b.getRange(), b.cursor.nextBlock)
+	nextBlock := b.cursor.nextBlock
+	if b.shared != nil {
+		nextBlock = b.First // The cursor may be of an earlier run, and the units' states replace it.
+	}
+	b.tracker = newTracker(b.getRange(), nextBlock)
 	b.runPublisher = b.newRunPublisher(directory)
 	b.metrics = newMetrics(b.getStatus, traffic)
 	return b, nil
@@ -260,9 +264,9 @@ func (b *bridge) runStages(ctx context.Context) error {
 	}
 	err := group.Wait()
 	if errors.Is(err, errRangePublished) && b.shared != nil {
-		err = errors.Join(b.cursor.removeFile(), os.RemoveAll(b.shared.path))
+		err = b.cursor.removeFile()
 		timing.Sleep(ctx, lingerTime)
-		return err
+		return errors.Join(err, b.shared.finishRun())
 	}
 	if errors.Is(err, errRangePublished) {
 		return b.cursor.removeFile()

@@ -149,3 +149,30 @@ func TestForeignOrMalformedProgressSavesNothing(t *testing.T) {
 		f.checkSaved(units.BlockRange{Last: 39})
 	})
 }
+
+func TestProgressFromBeforeAFinishedRunSkipsNoBlock(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const blockCount = 200
+		g := &bridgeGroup{fixture: newFixture(t, 20, synthetic.Config{BlockCount: blockCount}), size: 2}
+		directories := []string{t.TempDir(), t.TempDir()}
+		startMember := func(index int, lifetime time.Duration) func() error {
+			g.config.DataDirectory = directories[index]
+			return g.startMember(index, 50*time.Millisecond, lifetime)
+		}
+		waitForKilled, waitForSurvivor := startMember(0, 3*time.Second), startMember(1, time.Minute)
+		if killedErr, err := waitForKilled(), waitForSurvivor(); killedErr == nil || err != nil {
+			t.Fatalf("got errors %v and %v, expected only the second bridge to succeed", killedErr, err)
+		}
+		staleCursor := cursorDocument{documentVersion, blockCount / 2}
+		if err := writeDocument(filepath.Join(directories[0], "cursor-0-199.json"), staleCursor); err != nil {
+			t.Fatal(err)
+		}
+		g.updateNodes(func(_ int, node *fakeNode) { clear(node.held) })
+		for _, waitForResult := range []func() error{startMember(0, time.Minute), startMember(1, time.Minute)} {
+			if err := waitForResult(); err != nil {
+				t.Fatal(err)
+			}
+			g.checkSaved(units.BlockRange{Last: blockCount - 1})
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,16 +36,26 @@ const (
 type sharedDocument struct {
 	Version int `json:"version"`
 	// Job identifies the network and the selected blocks.
-	Job    string      `json:"job"`
+	Job string `json:"job"`
+	// Run is how often the range had been finished before. A bridge that was killed
+	// keeps the states of its run, and they must not make a later run skip blocks.
+	Run    uint64      `json:"run"`
 	States []unitState `json:"states"`
+}
+
+// finishedDocument is what a bridge keeps of a shared range that it has finished.
+type finishedDocument struct {
+	Version int    `json:"version"`
+	NextRun uint64 `json:"next_run"`
 }
 
 // sharedProgress is the state of a range that several bridges publish. It is safe for concurrent use.
 type sharedProgress struct {
-	layout    unitLayout
-	job, path string
+	layout                  unitLayout
+	job, path, finishedPath string
 
 	mutex sync.Mutex
+	run   uint64
 	plan  *sharedPlan
 }
 
@@ -78,6 +89,13 @@ func (b *bridge) openSharedProgress(directory string) {
 	b.shared = &sharedProgress{
 		layout: layout, job: fmt.Sprintf("%x/%s", b.Network.ID[:], name),
 		path: filepath.Join(directory, "shared-"+name+".json"), plan: newSharedPlan(layout.countUnits(), part),
+		finishedPath: filepath.Join(directory, "finished-"+name+".json"),
+	}
+	var finished finishedDocument
+	if _, err := readDocument(b.shared.finishedPath, &finished, &finished.Version); err != nil {
+		b.Logger.Warn("ignoring the stored count of runs", "path", b.shared.finishedPath, "error", err)
+	} else {
+		b.shared.run = finished.NextRun
 	}
 	var stored sharedDocument
 	exists, err := readDocument(b.shared.path, &stored, &stored.Version)
@@ -98,7 +116,7 @@ func (s *sharedProgress) updatePlan(update func(*sharedPlan)) {
 func (s *sharedProgress) getDocument() sharedDocument {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return sharedDocument{Version: documentVersion, Job: s.job, States: slices.Clone(s.plan.states)}
+	return sharedDocument{Version: documentVersion, Job: s.job, Run: s.run, States: slices.Clone(s.plan.states)}
 }
 
 func (s *sharedProgress) mergeDocument(document sharedDocument) error {
@@ -107,8 +125,23 @@ func (s *sharedProgress) mergeDocument(document sharedDocument) error {
 		return fmt.Errorf("progress has version %d and %d units of %.120q, expected version %d and %d units of %q",
 			document.Version, len(document.States), document.Job, documentVersion, unitCount, s.job)
 	}
-	s.updatePlan(func(plan *sharedPlan) { plan.mergeStates(document.States, time.Now()) })
+	s.updatePlan(func(plan *sharedPlan) {
+		// A bridge whose run is complete is about to exit, and its cursor may have passed the range.
+		if document.Run > s.run && bytes.Count(plan.states, []byte{unitSaved}) < unitCount {
+			s.run = document.Run
+			clear(plan.states)
+		}
+		if document.Run == s.run {
+			plan.mergeStates(document.States, time.Now())
+		}
+	})
 	return nil
+}
+
+// finishRun makes the next run publish the whole range again.
+func (s *sharedProgress) finishRun() error {
+	err := writeDocument(s.finishedPath, finishedDocument{documentVersion, s.getDocument().Run + 1})
+	return errors.Join(err, os.RemoveAll(s.path))
 }
 
 // countSavedBlocks takes all units for equal. The result is the size of the range only if all are saved.
@@ -145,18 +178,18 @@ func (b *bridge) readPeers(ctx context.Context) error {
 // persistSharedProgress stores the states whenever they have changed.
 func (b *bridge) persistSharedProgress(ctx context.Context) error {
 	warnings := newWarningLimiter()
-	var storedStates []unitState
+	var stored sharedDocument
 	for isRunning := true; isRunning; {
 		isRunning = timing.Sleep(ctx, cursorInterval)
 		document := b.shared.getDocument()
-		if bytes.Equal(document.States, storedStates) {
+		if document.Run == stored.Run && bytes.Equal(document.States, stored.States) {
 			continue
 		}
 		if err := writeDocument(b.shared.path, document); err != nil {
 			warnings.Do(func() { b.Logger.Warn("writing to the data directory failed, retrying", "error", err) })
 			continue
 		}
-		storedStates = document.States
+		stored = document
 	}
 	return nil
 }
