@@ -66,6 +66,7 @@ New blocks stay direct. They are few, and forwarding adds a transfer to their ti
 ## Costs
 
 - More offers: 3,065 against at most 2,100, for 16,000 copies on 2,000 simulated nodes.
-- A mesh that fills up during publishing keeps more records with few copies. With 8 nodes that have room for 400 records each, the oldest 265 blocks were saved, against at least 300. The waste is bounded by the bridge's memory budget.
-- An owner that answers pings but stalls offers costs up to two timeouts of 8 s before the bridge's own offer finds it. With a third of 200 simulated nodes doing that, all blocks were saved within 30 s, but in 1 of 3 runs not all 16 copies placed.
-- A bridge whose nodes are all dead needs over 10 s to say "too few nodes", because it tries its forwarders two at a time.
+- A mesh that fills up during publishing keeps more records with few copies.
+- An owner that answers pings but stalls offers costs up to two timeouts of 8 s before the bridge's own offer finds it.
+
+The [review](forwarding-review.md) has the failures that these first caused, and their fixes.

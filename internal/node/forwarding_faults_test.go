@@ -34,9 +34,13 @@ func TestConcurrentForwardRequestsCannotSpendTheMonthlyUpload(t *testing.T) {
 		sent, _ := mesh.GetLinkCounters(forwarder.Address.Addr())
 		allowed := uplink.ComputeMaxUsage(limit, time.Now()).SentBytes
 		if sent.OfferedBytes < allowed/4 || sent.OfferedBytes > allowed*2/3 {
-			t.Errorf("%d of %d bytes were sent, expected forwarding to end before reads are rationed", sent.OfferedBytes, allowed)
+			t.Errorf("%d of %d bytes were sent, expected a quarter to two thirds", sent.OfferedBytes, allowed)
 		}
 	})
+}
+
+func newForwardReply(confirmation *wire.Confirmation, isOffered ...bool) *wire.ForwardReply {
+	return &wire.ForwardReply{IsOffered: isOffered, Confirmation: confirmation}
 }
 
 func TestForwarderThatHasTheRecordCannotProveAMissingCopy(t *testing.T) {
@@ -49,7 +53,8 @@ func TestForwarderThatHasTheRecordCannotProveAMissingCopy(t *testing.T) {
 		challengeRecipient := func(nonce wire.Nonce, ids ...content.ID) *wire.Confirmation {
 			confirmation := new(wire.Confirmation)
 			challenge := &wire.Challenge{Nonce: nonce, IDs: ids}
-			if err := mesh.Requester.Endpoint.Exchange(t.Context(), recipient.Contact, challenge, confirmation); err != nil {
+			err := mesh.Requester.Endpoint.Exchange(t.Context(), recipient.Contact, challenge, confirmation)
+			if err != nil {
 				t.Error(err)
 			}
 			return confirmation
@@ -62,7 +67,7 @@ func TestForwarderThatHasTheRecordCannotProveAMissingCopy(t *testing.T) {
 		}
 
 		isConfirmed, err := requestForward(func(nonce wire.Nonce) *wire.ForwardReply {
-			return &wire.ForwardReply{IsOffered: []bool{true, true}, Confirmation: challengeRecipient(nonce, storedID, missingID)}
+			return newForwardReply(challengeRecipient(nonce, storedID, missingID), true, true)
 		})
 		testmesh.RequireNoError(t, err)
 		testmesh.RequireEqual(t, "proofs of a stored and a withheld record", isConfirmed, []bool{true, false})
@@ -71,14 +76,14 @@ func TestForwarderThatHasTheRecordCannotProveAMissingCopy(t *testing.T) {
 			"inserted proof": func(nonce wire.Nonce) *wire.ForwardReply {
 				confirmation := challengeRecipient(nonce, storedID, missingID)
 				canonical, _ := items[1].ReadCanonical()
-				confirmation.Proofs[1] = canonical.ProveStorage(nonce, recipient.Contact.ID())
-				return &wire.ForwardReply{IsOffered: []bool{true, true}, Confirmation: confirmation}
+				confirmation.Proofs[1] = canonical.ProveStorage(nonce, recipient.ID())
+				return newForwardReply(confirmation, true, true)
 			},
 			"proof of another record": func(nonce wire.Nonce) *wire.ForwardReply {
-				return &wire.ForwardReply{IsOffered: []bool{false, true}, Confirmation: challengeRecipient(nonce, storedID)}
+				return newForwardReply(challengeRecipient(nonce, storedID), false, true)
 			},
 			"earlier nonce": func(wire.Nonce) *wire.ForwardReply {
-				return &wire.ForwardReply{IsOffered: []bool{true, false}, Confirmation: challengeRecipient(wire.Nonce{}, storedID)}
+				return newForwardReply(challengeRecipient(wire.Nonce{}, storedID), true, false)
 			},
 		} {
 			t.Log(name)

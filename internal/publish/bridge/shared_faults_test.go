@@ -28,7 +28,8 @@ func (f *fixture) checkSaved(blocks units.BlockRange) {
 			f.t.Fatalf("block %d has the holders %v, expected %d", number, ranks, network.SavedCopies)
 		}
 		index := number / commitment.TileSize
-		if ranks := f.listHolderRanks(content.TileID(index)); isTileFull(state, number) && len(ranks) < network.SavedCopies {
+		ranks := f.listHolderRanks(content.TileID(index))
+		if isTileFull(state, number) && len(ranks) < network.SavedCopies {
 			f.t.Fatalf("tile %d has the holders %v, expected %d", index, ranks, network.SavedCopies)
 		}
 	}
