@@ -20,7 +20,8 @@ After F633's fix, 234 runs of its case took 13 to 24 s, against a limit of 30, w
 F635's limit is below the memory budget only on a mesh of under 384 nodes, and with blocks of 75 kB under about 40. Its cost for tiny blocks on such a mesh was not measured.
 
 For F631, an expiry of the stored states was rejected: it misses an early repetition, and discards days of work after a long stop. The run number in the job's name would keep a new bridge from ever sharing with the old ones.
-A bridge still resumes its own unfinished run if it reads no finished peer, as a single bridge does with its cursor. So does one that was killed in its last 6 s, with all units saved.
+A bridge still resumes its own unfinished run if it reads no finished peer, as a single bridge does with its cursor.
+The first fix exempted a bridge whose units were all saved. With real processes, one that had been killed in its last 6 s then reported success after 0.7 s, on an empty mesh. A bridge that resumes now reads its peers for at least 5 s.
 
 ## Both modes
 
@@ -35,6 +36,7 @@ The two that count offers stay direct. They measure batching, and forwarding nee
 - **Amplification,** by reading and the existing test. Recipients must be usable entries of the node's table, by key and address, and get a payload only if they ask for it. A stranger's own nodes can ask for up to 36 copies of one upload, at background priority.
 - **Recompression,** by reading. The received bytes are kept only after verification, and only if they equal the new encoding. Their buffer is not reused.
 - **Shared ranges.** Bridges with different N, killed at random times during a partition or in a full mesh, never succeeded early, in a range whose ends are inside tiles. Progress of another network, version or length, and the cursor of a part, were ignored.
+- **Real processes.** 3 forwarding bridges published 901 blocks to 30 emptied nodes, twice, and one was killed in between. Both audits found 16 copies of each block, and all tiles.
 - **Earlier fixes,** by reading only: F464, F500 to F505, F510 to F514 and `client/finality.go`. Nothing was found.
 
 ## Open

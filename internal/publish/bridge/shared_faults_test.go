@@ -3,6 +3,7 @@ package bridge
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -152,7 +153,7 @@ func TestForeignOrMalformedProgressSavesNothing(t *testing.T) {
 }
 
 func TestProgressFromBeforeAFinishedRunSkipsNoBlock(t *testing.T) {
-	runInBubble(t, func(t *testing.T) {
+	runCases(t, map[string]bool{"killed early": false, "killed at the end": true}, func(t *testing.T, isComplete bool) {
 		const blockCount = 200
 		g := &bridgeGroup{fixture: newFixture(t, 20, synthetic.Config{BlockCount: blockCount}), size: 2}
 		directories := []string{t.TempDir(), t.TempDir()}
@@ -163,6 +164,15 @@ func TestProgressFromBeforeAFinishedRunSkipsNoBlock(t *testing.T) {
 		waitForKilled, waitForSurvivor := startMember(0, 3*time.Second), startMember(1, time.Minute)
 		if killedErr, err := waitForKilled(), waitForSurvivor(); killedErr == nil || err != nil {
 			t.Fatalf("got errors %v and %v, expected only the second bridge to succeed", killedErr, err)
+		}
+		if isComplete {
+			var stored sharedDocument
+			path := filepath.Join(directories[0], "shared-0-199.json")
+			_, err := readDocument(path, &stored, &stored.Version)
+			stored.States = slices.Repeat([]unitState{unitSaved}, len(stored.States))
+			if err := errors.Join(err, writeDocument(path, stored)); err != nil {
+				t.Fatal(err)
+			}
 		}
 		staleCursor := cursorDocument{documentVersion, blockCount / 2}
 		if err := writeDocument(filepath.Join(directories[0], "cursor-0-199.json"), staleCursor); err != nil {

@@ -116,7 +116,7 @@ func (b *bridge) finishUnits(ctx context.Context) error {
 			}
 		})
 		isFinal := b.tracker.getState().Version().Size > b.Last
-		if b.shared.countSavedBlocks() > b.Last-b.First && isFinal && b.tracker.areKeysSaved(b.listLateTileKeys()) {
+		if isFinal && b.tracker.areKeysSaved(b.listLateTileKeys()) && b.shared.tryEndRun(time.Now()) {
 			b.tracker.skipRange()
 			return nil
 		}

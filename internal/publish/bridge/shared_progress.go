@@ -53,10 +53,14 @@ type finishedDocument struct {
 type sharedProgress struct {
 	layout                  unitLayout
 	job, path, finishedPath string
+	// minEndTime lets a bridge that resumes read whether its peers have begun a later run.
+	minEndTime time.Time
 
 	mutex sync.Mutex
 	run   uint64
-	plan  *sharedPlan
+	// isEnded is set once the cursor may pass the range. No later run is joined then.
+	isEnded bool
+	plan    *sharedPlan
 }
 
 // checkPeers returns an error unless config can share its range with config.PeerURLs.
@@ -101,6 +105,7 @@ func (b *bridge) openSharedProgress(directory string) {
 	exists, err := readDocument(b.shared.path, &stored, &stored.Version)
 	if exists && err == nil {
 		err = b.shared.mergeDocument(stored)
+		b.shared.minEndTime = time.Now().Add(peerTimeout)
 	}
 	if err != nil {
 		b.Logger.Warn("ignoring the stored progress of the range", "path", b.shared.path, "error", err)
@@ -126,8 +131,7 @@ func (s *sharedProgress) mergeDocument(document sharedDocument) error {
 			document.Version, len(document.States), document.Job, documentVersion, unitCount, s.job)
 	}
 	s.updatePlan(func(plan *sharedPlan) {
-		// A bridge whose run is complete is about to exit, and its cursor may have passed the range.
-		if document.Run > s.run && bytes.Count(plan.states, []byte{unitSaved}) < unitCount {
+		if document.Run > s.run && !s.isEnded {
 			s.run = document.Run
 			clear(plan.states)
 		}
@@ -136,6 +140,14 @@ func (s *sharedProgress) mergeDocument(document sharedDocument) error {
 		}
 	})
 	return nil
+}
+
+// tryEndRun reports whether all units are saved. If so, they stay saved.
+func (s *sharedProgress) tryEndRun(now time.Time) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isEnded = !now.Before(s.minEndTime) && bytes.Count(s.plan.states, []byte{unitSaved}) == len(s.plan.states)
+	return s.isEnded
 }
 
 // finishRun makes the next run publish the whole range again.
