@@ -64,14 +64,14 @@ With real processes, 43% of returning wallets' reads of slot blocks met a refusa
 | **Only those of other records** | 11%; 11% | 504; 612 |
 
 **Wallets also concentrate on few nodes (F540).** I first put all the refusals down to the offers, but 320 nodes refuse a third as many at a higher load. On 4,180, the share falls from 68% in a wallet's first fetch to 38% in its fourth.
-A seed names slot holders from its own table, which has 12 to 19 near ones for each slot in a large mesh, by calculation. Buckets also keep their first peers, which in a young mesh are probably the bootnodes; that was not measured. Neither is fixed.
+A seed names slot holders from its own table, which has 12 to 19 near ones for each slot in a large mesh, by calculation. Buckets also keep their first peers, which in a young mesh are probably the bootnodes; that was not measured. [A later entry](near-buckets.md) measures and changes both.
 
 ## What stands in the way
 
 New wallets in a region without a seed are 1% of the fetches. They need the name server, a far seed and two near round trips: 360 ms before the transfer. If a far seed holds the block itself, they use it, and take 620 to 680 ms.
 
 **A large mesh adds a hop that this test lacks.** At 50,000 nodes a bucket has 4 peers, chosen without regard to round trips. With 30% down, a referrer then has a live near one in 73%, 54% and 13% of its buckets,
-in regions with 40%, 25% and 5% of the nodes, by calculation. Otherwise the hop to the key's neighborhood is far, once for the tile and once for the block. Buckets that keep 2 near peers would remove that, for more probes. They were not built.
+in regions with 40%, 25% and 5% of the nodes, by calculation. Otherwise the hop to the key's neighborhood is far, once for the tile and once for the block. Buckets that keep 2 near peers would remove that, for more probes. [They were built later](near-buckets.md), without more probes.
 
 # A new wallet's first header
 

@@ -98,7 +98,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.handlePing(request, message)
 	case *wire.FindNodes:
 		contacts := h.table.FindReferrals(request.From, message.Target, int(message.Count), time.Now())
-		request.Reply(&wire.Nodes{Status: h.GetStatus(), Contacts: contacts})
+		roundTrips := h.table.EncodeRoundTrips(contacts)
+		request.Reply(&wire.Nodes{Status: h.GetStatus(), Contacts: contacts, RoundTrips: roundTrips})
 	case *wire.GetState:
 		request.Reply(h.archive.Keeper.BuildReply(message, false))
 	case *wire.GetShards:

@@ -38,7 +38,10 @@ func (t *Table) countBucketBits(position uint64) int {
 }
 
 // selectCandidates divides those of contacts that need a probe into the first for each free slot, and the rest.
-func (t *Table) selectCandidates(contacts []wire.Contact, now time.Time) (selected, spares []wire.Contact) {
+// isFromOwnLookup applies computeJoinCapacity.
+func (t *Table) selectCandidates(
+	contacts []wire.Contact, isFromOwnLookup bool, now time.Time,
+) (selected, spares []wire.Contact) {
 	contacts = slices.DeleteFunc(slices.Clone(contacts), func(contact wire.Contact) bool {
 		return !t.NeedsProbe(contact, nil, now)
 	})
@@ -47,6 +50,9 @@ func (t *Table) selectCandidates(contacts []wire.Contact, now time.Time) (select
 	selectedCounts := make(map[uint64]int)
 	for _, contact := range contacts {
 		bucket, capacity := t.getBucket(contact.Position)
+		if isFromOwnLookup {
+			capacity = computeJoinCapacity(capacity)
+		}
 		prefix := contact.Position &^ (placement.MaxRadius >> t.getBucketBits(contact.Position))
 		if countUsable(bucket, now)+selectedCounts[prefix] < capacity {
 			selected = append(selected, contact)

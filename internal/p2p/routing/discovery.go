@@ -59,7 +59,7 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 	seeds := slices.Concat(table.FindClosest(table.self, seedCount, time.Now()), d.Seeds)
 	// The node may be referred to itself, and its own answer must not count.
 	request := &wire.FindNodes{Target: table.self, Count: wire.MaxNodeCount}
-	contacts := d.lookUpCandidates(ctx, seeds, request, NeighborhoodAnswerCount+1, math.MaxInt)
+	contacts, _ := d.lookUpCandidates(ctx, seeds, request, NeighborhoodAnswerCount+1, math.MaxInt)
 	if isJoining && d.PrepareJoin != nil {
 		d.PrepareJoin(ctx, contacts)
 	}
@@ -70,7 +70,7 @@ func (d *Discovery) FindNeighbors(ctx context.Context) {
 		d.Prober.scheduleCandidates(SurveyNeighborhood(ctx, d.Prober.endpoint, table, table.self, contacts))
 	}
 	d.waitForCandidates(ctx)
-	if selected, _ := table.selectCandidates(contacts[nearCount:], time.Now()); len(selected) > 0 {
+	if selected, _ := table.selectCandidates(contacts[nearCount:], true, time.Now()); len(selected) > 0 {
 		d.Prober.scheduleCandidates(selected)
 		d.waitForCandidates(ctx)
 	}
@@ -107,11 +107,11 @@ func (d *Discovery) waitForCandidates(ctx context.Context) {
 // lookUpCandidates ends early if a node that shares finalBitCount bits with the target answers.
 func (d *Discovery) lookUpCandidates(
 	ctx context.Context, seeds []wire.Contact, request *wire.FindNodes, answerCount, finalBitCount int,
-) []wire.Contact {
+) ([]wire.Contact, roundTripErrors) {
 	lookup := newNodeLookup(request.Target, seeds, finalBitCount)
 	contacts := lookup.runQueries(ctx, d.Prober.endpoint, request, answerCount)
 	// Each answer can consist of invented contacts, so all of them get their share.
-	return contacts[:min(len(contacts), answerCount*int(request.Count))]
+	return contacts[:min(len(contacts), answerCount*int(request.Count))], lookup.roundTripErrors
 }
 
 // fillBuckets looks up contacts for up to limit random buckets that lack them. It
@@ -124,11 +124,14 @@ func (d *Discovery) fillBuckets(ctx context.Context, limit int) {
 		seeds := slices.Concat(table.FindClosest(request.Target, seedCount, time.Now()), d.findSeeds(request.Target))
 		// Any member of a bucket knows the others.
 		bitCount := table.countBucketBits(request.Target)
-		contacts := d.lookUpCandidates(ctx, seeds, &request, 1, bitCount)
+		probeLimit := int(request.Count)
+		request.Count = max(request.Count, bucketCandidateCount)
+		contacts, errors := d.lookUpCandidates(ctx, seeds, &request, 1, bitCount)
 		contacts = slices.DeleteFunc(contacts, func(contact wire.Contact) bool {
 			return placement.CountCommonBits(contact.Position, request.Target) < bitCount
 		})
-		selected, unselected := table.selectCandidates(contacts, time.Now())
+		contacts = table.orderBucketCandidates(request.Target, contacts, errors, time.Now())
+		selected, unselected := table.selectCandidates(contacts[:min(len(contacts), probeLimit)], false, time.Now())
 		d.Prober.scheduleCandidates(selected)
 		spares = append(spares, unselected...)
 	}

@@ -27,7 +27,7 @@ const (
 // AskForNodes sends one FindNodes, and drops the contacts that peer may not refer to.
 func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Contact, request *wire.FindNodes) (*wire.Nodes, error) {
 	var reply wire.Nodes
-	paddedSize := wire.MaxContactSize * (int(request.Count) + replyHeaderContactCount)
+	paddedSize := (wire.MaxContactSize + 1) * (int(request.Count) + replyHeaderContactCount)
 	if request.Count > maxPaddedCount {
 		paddedSize = 0
 	}
@@ -39,13 +39,23 @@ func AskForNodes(ctx context.Context, endpoint *transport.Endpoint, peer wire.Co
 	if reply.Status.ContradictsKey(peer) {
 		return nil, fmt.Errorf("node %v has the negated key", peer)
 	}
-	reply.Contacts = FilterReferrals(peer, reply.Contacts[:min(len(reply.Contacts), int(request.Count))])
-	return &reply, nil
+	filtered := &wire.Nodes{Status: reply.Status}
+	for index, contact := range reply.Contacts[:min(len(reply.Contacts), int(request.Count))] {
+		if !wire.CanRefer(peer.Address.Addr(), contact.Address) {
+			continue
+		}
+		filtered.Contacts = append(filtered.Contacts, contact)
+		if len(reply.RoundTrips) == len(reply.Contacts) {
+			filtered.RoundTrips = append(filtered.RoundTrips, reply.RoundTrips[index])
+		}
+	}
+	return filtered, nil
 }
 
 type queryResult struct {
-	peer  wire.Contact
-	reply *wire.Nodes // nil after a failure
+	peer      wire.Contact
+	reply     *wire.Nodes // nil after a failure
+	roundTrip time.Duration
 }
 
 // nodeLookup is the state of one iterative Kademlia lookup.
@@ -58,6 +68,8 @@ type nodeLookup struct {
 	// The answer of a node that shares finalBitCount bits with target ends the lookup.
 	finalBitCount  int
 	hasFinalAnswer bool
+	// roundTripErrors are those of the final answer.
+	roundTripErrors roundTripErrors
 }
 
 // LookUpNodes walks from seeds toward request.Target until the closest
@@ -93,8 +105,9 @@ func (l *nodeLookup) runQueries(
 		for _, peer := range unsent {
 			l.states[peer] = QueryPending
 			go func() {
+				sendTime := time.Now()
 				reply, _ := AskForNodes(ctx, endpoint, peer, request)
-				results <- queryResult{peer, reply}
+				results <- queryResult{peer, reply, time.Since(sendTime)}
 			}()
 		}
 		select {
@@ -134,6 +147,9 @@ func (l *nodeLookup) applyResult(result queryResult) {
 	l.setState(result.peer, QueryAnswered)
 	l.addContacts(result.reply.Contacts, new(ReferralScore))
 	l.hasFinalAnswer = placement.CountCommonBits(result.peer.Position, l.target) >= l.finalBitCount
+	if l.hasFinalAnswer {
+		l.roundTripErrors = computeRoundTripErrors(result.reply, result.roundTrip)
+	}
 }
 
 func (l *nodeLookup) setState(contact wire.Contact, state QueryState) {

@@ -46,6 +46,9 @@ type Prober struct {
 	verifier  verifier
 	// referralCount is the number of calls of ObserveReferral.
 	referralCount int
+	samplingPace  samplingPace
+	// samplingOffset is the latest round's target, relative to the node's position.
+	samplingOffset uint64
 
 	// Only the goroutine of runLoop uses the rest.
 	calls map[wire.Contact][]*transport.Call
@@ -157,6 +160,10 @@ func (p *Prober) ObserveReferral() {
 	defer p.mutex.Unlock()
 	if p.scheduler.RecordReferral() {
 		p.wakeLoop()
+	}
+	if p.samplingPace.recordReferral(time.Now()) {
+		p.samplingOffset += samplingStride
+		go p.sampleBucket(p.table.self + p.samplingOffset)
 	}
 	if p.referralCount++; p.referralCount%referralsPerBucketProbe == 0 && !liveness.IsEndpointLate(p.endpoint) {
 		for _, contact := range p.table.sampleOutdatedBucket(time.Now()) {

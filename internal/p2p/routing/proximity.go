@@ -47,7 +47,8 @@ func (t *Table) isNear(peer *Peer) bool {
 }
 
 // findNearHolders returns owners followed by up to as many peers that may have a near copy of target.
-// Outside the neighborhood, it also returns other near peers of the bucket. Both are closest first.
+// Outside the neighborhood, it also returns other near peers of the bucket. Both are closest first,
+// unless the bucket has samples, which take turns with its peers.
 func (t *Table) findNearHolders(owners []*Peer, target uint64, now time.Time) (holders, nearRoutes []*Peer) {
 	isNeighbor := t.isNeighbor(target)
 	bucket, _ := t.getBucket(target)
@@ -60,6 +61,10 @@ func (t *Table) findNearHolders(owners []*Peer, target uint64, now time.Time) (h
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *Peer) int { return cmp.Compare(a.Position^target, b.Position^target) })
+	if samples := t.listBucketSamples(target, now); len(samples) > 0 && !isNeighbor {
+		candidates = append(candidates, samples...)
+		SampleSlice(candidates, len(candidates))
+	}
 	holders = owners
 	for _, peer := range candidates {
 		switch {
@@ -102,7 +107,7 @@ func (t *Table) EncodeRoundTrips(contacts []wire.Contact) (encoded []byte) {
 	encoded = slices.Grow(encoded, len(contacts))
 	for _, contact := range contacts {
 		var roundTrip time.Duration
-		if peer := t.findPeer(contact); peer != nil {
+		if peer := t.findReferredPeer(contact); peer != nil {
 			roundTrip = peer.minRoundTrip.value
 		}
 		encoded = append(encoded, byte(min(cmp.Or(roundTrip, time.Hour)/wire.RoundTripUnit, math.MaxUint8)))

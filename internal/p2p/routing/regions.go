@@ -27,7 +27,7 @@ func (t *Table) AddFarRegions(
 	defer t.mutex.RUnlock()
 	var roundTrips []time.Duration
 	for _, contact := range referral {
-		if peer := t.findPeer(contact); peer != nil {
+		if peer := t.findReferredPeer(contact); peer != nil {
 			roundTrips = append(roundTrips, peer.minRoundTrip.value)
 		}
 	}
@@ -35,8 +35,11 @@ func (t *Table) AddFarRegions(
 	candidates := t.listFarCandidates(target, slotBlock, now)
 	for count := range contactsPerRegion {
 		for _, peer := range candidates {
+			if len(referral) >= maxLength {
+				return referral
+			}
 			isLacking := countSimilarRoundTrips(roundTrips, peer.minRoundTrip.value) <= count
-			if isLacking && len(referral) < maxLength && !slices.Contains(referral, peer.Contact) {
+			if isLacking && !slices.Contains(referral, peer.Contact) {
 				referral = append(referral, peer.Contact)
 				roundTrips = append(roundTrips, peer.minRoundTrip.value)
 			}
@@ -52,12 +55,13 @@ func (t *Table) listFarCandidates(target uint64, slotBlock *uint64, now time.Tim
 		return t.nearLimit > 0 && peer.minRoundTrip.value > t.nearLimit && peer.isCounted(now)
 	}
 	if slotBlock != nil {
-		for _, peer := range t.getSlotPeers(wire.GetBlockSlot(*slotBlock)) {
+		slot := wire.GetBlockSlot(*slotBlock)
+		for _, peer := range slices.Concat(t.getSlotPeers(slot), t.getSamples(slot, now)) {
 			if isFar(peer) && peer.Status.SlotStart.Covers(*slotBlock) {
 				candidates = append(candidates, peer)
 			}
 		}
-		SampleSlice(candidates, len(candidates))
+		candidates = SampleSlice(candidates, regionCandidateCount)
 	}
 	walkedCount := 0
 	for peer := range t.walkPrefix(target, 0) {

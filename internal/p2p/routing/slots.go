@@ -77,7 +77,7 @@ func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Cont
 
 // SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber
 // on, nearest first, and among equals those with a fresh status and a report from after an outage.
-// It also returns the peers whose status should be renewed.
+// Near samples replace most of them. It also returns the peers whose status should be renewed.
 func (t *Table) SelectSlotPeers(
 	slot int, firstNumber uint64, count int, now time.Time,
 ) (selected []wire.SlotPeer, stale []wire.Contact) {
@@ -103,6 +103,7 @@ func (t *Table) SelectSlotPeers(
 	}
 	slices.SortFunc(ranked, func(a, b rankedPeer) int { return cmp.Compare(a.rank, b.rank) })
 	holderCount := 0
+	holders := make([]*Peer, 0, count)
 	for _, peer := range ranked {
 		if holderCount == freshPeerFactor*count {
 			break
@@ -114,11 +115,14 @@ func (t *Table) SelectSlotPeers(
 			continue
 		}
 		if holderCount++; holderCount <= count {
-			roundTrip := min(cmp.Or(peer.minRoundTrip.value, time.Hour)/wire.RoundTripUnit, math.MaxUint8)
-			selected = append(selected, wire.SlotPeer{
-				Contact: peer.Contact, RoundTrip: uint8(roundTrip), Start: peer.Status.SlotStart,
-			})
+			holders = append(holders, peer.Peer)
 		}
+	}
+	for _, peer := range t.mixSlotSamples(holders, slot, firstNumber, count, now) {
+		roundTrip := min(cmp.Or(peer.minRoundTrip.value, time.Hour)/wire.RoundTripUnit, math.MaxUint8)
+		selected = append(selected, wire.SlotPeer{
+			Contact: peer.Contact, RoundTrip: uint8(roundTrip), Start: peer.Status.SlotStart,
+		})
 	}
 	return selected, stale
 }

@@ -115,6 +115,8 @@ type Table struct {
 	isIPv4Required  bool
 	// reportingPartnerCount partners can name a suspect in an authenticated ping. One of an earlier release cannot.
 	reportingPartnerCount int
+	// samples are those of each slot, oldest first.
+	samples [wire.SlotCount][]*Peer
 }
 
 // NewTable returns the empty table of the node at position self.
@@ -245,6 +247,7 @@ func (t *Table) insertPeer(peer *Peer) {
 	index, _ := findPrefixRange(len(t.peers), t.getPosition, peer.Position, 64)
 	t.peers = slices.Insert(t.peers, index, peer)
 	t.positions = slices.Insert(t.positions, index, peer.Position)
+	t.removeSample(peer.Contact)
 	t.updateNeighborhood(peer)
 	t.noteChange(peer)
 }

@@ -181,6 +181,8 @@ func (m *FindNodes) checkLimits() error { return checkCount("node", int(m.Count)
 type Nodes struct {
 	Status   Status
 	Contacts []Contact
+	// RoundTrips is as in GetReply. Nodes of e161c7d omit it.
+	RoundTrips []byte `rlp:"optional"`
 }
 
 func (m *Nodes) checkLimits() error { return checkCount("contact", len(m.Contacts), MaxNodeCount) }
