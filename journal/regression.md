@@ -172,3 +172,12 @@ One run each at eae8d7a5, on 32 cores that ran nothing else. No fetch failed or 
 | --- | --- |
 | `production` | Native payload p99 over its floor's: **1.43**, 1.17 and 1.09. 9.3 requests per fetch, and **1.57** bytes uploaded per verified byte. A new wallet's first header: **8.6** requests, p99 827 ms |
 | `peak --nodes 400 --blocks 1500 --churn 20% --duration 40s` | p50 92 and p99 322 ms, against 92 and 339 at 1eac9101. CPU per fetch **8.7** ms, against 8.3 |
+
+## Shedding new fetches
+
+One run each on 4 cores of a shared machine, with 60 nodes. No answer was wrong. `production` and the recovery of 400 nodes were not run.
+
+| Scenario | Result |
+| --- | --- |
+| `peak --blocks 300 --duration 25s`, eef50c19 and 896563bd | p50 94 and 92 ms, p99 316 and 314, no failure. CPU per fetch **8.2** and **8.0** ms |
+| `recovery --node-cores 2 --blocks 300 --rate 60 --trigger delay-30,pause,load`, f083ddd3 | Passed, at 1.34, 2.86 and 1.04 times the usual 7.5 requests. The tenfold load failed no fetch. Before [the limit on seeds](overload.md#requests-during-a-pause-f530), `pause` took **3.20** times on such a mesh |
