@@ -19,6 +19,8 @@ const DetectionPeriod = time.Minute
 const (
 	// Under 1 in cutOffDivisor nodes that have been cut off show outages of their own links, and no partition.
 	cutOffDivisor = 4
+	// The youngest 1 in outlierDivisor of those may be newcomers whose own links were down.
+	outlierDivisor = 10
 	// startSpreadSeconds covers the duration of a poll, and the start of a fleet.
 	startSpreadSeconds = 10
 )
@@ -51,7 +53,7 @@ func (p Poll) ReachesSizeWithoutNewcomers(size network.MeshSize) bool {
 }
 
 // CountWithoutNewcomers is CountReached, unless many nodes have been cut off within the latest duration. It then counts
-// only those, and the nodes that have run as long as one of them and long enough to notice a partition.
+// only those, and the nodes that have run as long as the youngest tenth of them and long enough to notice a partition.
 func (p Poll) CountWithoutNewcomers(duration time.Duration) int {
 	isAffected := func(status *wire.Status) bool {
 		return isMinority(status) || status.CutOffUptime > 0 && getConnectedTime(status) <= duration
@@ -65,7 +67,9 @@ func (p Poll) CountWithoutNewcomers(duration time.Duration) int {
 	if len(affectedUptimes) == 0 || len(affectedUptimes)*cutOffDivisor < len(p.answers) {
 		return p.CountReached()
 	}
-	minUptime := max(int64(slices.Min(affectedUptimes))-startSpreadSeconds, int64(DetectionPeriod/time.Second))
+	slices.Sort(affectedUptimes)
+	youngUptime := affectedUptimes[len(affectedUptimes)/outlierDivisor]
+	minUptime := max(int64(youngUptime)-startSpreadSeconds, int64(DetectionPeriod/time.Second))
 	earlierCount := 0
 	for index := range p.answers {
 		if status := &p.answers[index]; isAffected(status) || int64(status.Uptime) >= minUptime {

@@ -56,6 +56,10 @@ type meshSize struct {
 	// isVerified: the bridge did not start in a minority, and relies on its own count.
 	quorumTime time.Time
 	isVerified bool
+	// knowsMembers is true from a quorum until a poll without any answer. The bridge then tells new nodes by their keys.
+	knowsMembers bool
+	// earlierSize is knownCount at the latest quorum, or before the first poll added its new nodes.
+	earlierSize int
 }
 
 // followWeights converts the known size to the weights of poll, whose list includes nodes that
@@ -106,8 +110,7 @@ func (s *meshSize) mayStartInMinority(poll population.Poll, now time.Time) bool 
 	if !s.countsKeys {
 		expectedCount = max(expectedCount, s.knownCount)
 	}
-	earlierCount := poll.CountWithoutNewcomers(downtime)
-	if earlierCount < poll.CountReached() && earlierCount*100 <= expectedCount*maxMinorityPercent {
+	if s.needsNewcomers(poll, expectedCount, now) {
 		return true
 	}
 	// The nodes decide whether keys are missing, because one address can add any number of them.
@@ -116,6 +119,13 @@ func (s *meshSize) mayStartInMinority(poll population.Poll, now time.Time) bool 
 		isReached = poll.MatchesStatedSize(s.fileSize)
 	}
 	return !isReached && (poll.IsLossReported() || now.Sub(s.firstPollTime) < population.DetectionPeriod)
+}
+
+// needsNewcomers reports whether poll includes nodes that have joined since a
+// cut-off, and is a minority of expectedCount without them.
+func (s *meshSize) needsNewcomers(poll population.Poll, expectedCount int, now time.Time) bool {
+	earlierCount := poll.CountWithoutNewcomers(now.Sub(s.validTime))
+	return earlierCount < poll.CountReached() && earlierCount*100 <= expectedCount*maxMinorityPercent
 }
 
 // followNodes adopts the nodes' smaller size if they have not been cut off since the bridge last had a quorum.
@@ -139,6 +149,8 @@ func (s *meshSize) recordQuorum(poll population.Poll, pollTime time.Time) {
 	s.countLimits = poll.CountLimits
 	s.keyCount = poll.GetSize().KeyCount
 	s.validTime = pollTime
+	s.knowsMembers = true
+	s.earlierSize = s.knownCount
 }
 
 // observePoll adds a complete poll, and returns the rule that applies until the next.
@@ -146,6 +158,8 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	reachedCount, isOverridden := poll.CountReached(), now.Before(s.overrideEnd)
 	if reachedCount > 0 {
 		s.firstPollTime = cmp.Or(s.firstPollTime, now)
+	} else {
+		s.knowsMembers = false
 	}
 	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
 		knownCount := cmp.Or(max(s.knownCount, s.fileSize.NodeCount), reachedCount)
@@ -158,12 +172,16 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		if s.knownCount == 0 {
 			s.validTime = now
 		}
+		s.earlierSize = cmp.Or(s.knownCount, s.fileSize.NodeCount)
 		if !isOverridden {
 			s.knownCount = max(s.knownCount, poll.EstimateMeshSize())
 		}
 		s.resetPeak(s.knownCount, now)
 	}
 	s.followNodes(poll, now)
+	if !s.knowsMembers && s.overrideEnd.IsZero() && s.needsNewcomers(poll, min(s.earlierSize, s.knownCount), now) {
+		return quorumRule{knownCount: s.knownCount, isSizeUnknown: true}
+	}
 	switch {
 	case reachedCount*100 <= s.knownCount*maxMinorityPercent:
 		s.lossTime = time.Time{}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
@@ -50,5 +51,82 @@ func TestStartingBridgeSavesOnlyOnTheLargerSide(t *testing.T) {
 		if err := waitForResult(); (err == nil) != test.isSaved {
 			t.Errorf("the bridge ended with error %v, expected it to save the range: %t", err, test.isSaved)
 		}
+	})
+}
+
+// About half of 100 nodes remain reachable, and 55 new ones join them.
+func TestNewNodesGiveNoQuorumToABridgeWithoutMembers(t *testing.T) {
+	const hour = 3600
+	type testCase struct{ startsBeforeJoin, losesLink, hasNewcomerOutage, isLargerSide bool }
+	runCases(t, map[string]testCase{
+		"restart before they join":      {startsBeforeJoin: true},
+		"outage of the bridge's link":   {startsBeforeJoin: true, losesLink: true},
+		"outage of one new node's link": {hasNewcomerOutage: true},
+		"larger side":                   {isLargerSide: true},
+	}, func(t *testing.T, test testCase) {
+		earlierCount := 50
+		if test.isLargerSide {
+			earlierCount++
+		}
+		if test.hasNewcomerOutage {
+			earlierCount-- // That node counts as an earlier one.
+		}
+		f := newFixture(t, 155, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
+		f.config.DataDirectory = t.TempDir()
+		f.config.Last = units.NoLastBlock
+		f.config.Network.ExpectedSize.NodeCount = 100
+		// Each group of nodes is spread over the ID space.
+		updateNodes := func(update func(index int, node *fakeNode)) {
+			f.updateNodes(func(rank int, node *fakeNode) { update(rank*37%len(f.nodes), node) })
+		}
+		setReachable := func(isReachable func(index int) bool) {
+			updateNodes(func(index int, node *fakeNode) { node.isUnreachable = !isReachable(index) })
+			f.updateListing()
+		}
+		setReachable(func(index int) bool { return index < 100 })
+		firstRunTime := time.Minute
+		if test.losesLink {
+			firstRunTime = time.Hour
+		}
+		b, waitForResult := f.startBridge(firstRunTime)
+		assertAllSaved(t, b)
+		if test.losesLink {
+			setReachable(func(int) bool { return false })
+		} else {
+			_ = waitForResult() // The timeout stops the bridge.
+		}
+		time.Sleep(2 * time.Minute)
+		updateNodes(func(index int, node *fakeNode) {
+			if node.status.Uptime = hour; index < earlierCount {
+				node.status.Uptime = 9 * hour
+				node.status.CutOffUptime = 9*hour - 30
+			} else if index == 100 && test.hasNewcomerOutage {
+				node.status.Uptime = 600
+				node.status.CutOffUptime = 570
+			}
+		})
+		setReachable(func(index int) bool { return index < earlierCount || index >= 100 && !test.startsBeforeJoin })
+		if !test.losesLink {
+			b, _ = f.startBridge(time.Hour)
+		}
+		time.Sleep(2 * time.Minute)
+		savedCount := b.getStatus().SavedCount
+		setReachable(func(index int) bool { return index < earlierCount || index >= 100 })
+		f.followSource(5 * time.Minute)
+		if test.isLargerSide {
+			assertAllSaved(t, b)
+			return
+		}
+		assertCutOff(t, b, savedCount)
+		f.requireSentBlocks(savedCount, b.getStatus().CommittedCount)
+
+		setReachable(func(int) bool { return true })
+		updateNodes(func(index int, node *fakeNode) {
+			if index < 100 {
+				node.status.Uptime = 9 * hour
+			}
+		})
+		f.followSource(2 * time.Minute)
+		assertAllSaved(t, b)
 	})
 }
