@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -24,6 +25,9 @@ const (
 	minRatioBackoff = 300 * time.Millisecond
 	// minBusyHolderCount holders that stay busy show an overload.
 	minBusyHolderCount = 2
+	// Busy holders or a single refuser may be lying. They keep a fetch from the entry
+	// nodes only for maxUnconfirmedTime, which leaves it 4 s of the default timeout.
+	maxUnconfirmedTime = 6 * time.Second
 )
 
 // Refused reports that a peer has shed a query, which it does only to a fetch that no peer had answered.
@@ -39,6 +43,8 @@ func (Refused) isEvent() {}
 type refusals struct {
 	// peers have refused, and may be asked again once any peer has answered.
 	peers []*candidate
+	// firstTime is that of the first refusal.
+	firstTime time.Time
 	// overloadRatio is that of the latest refusal.
 	overloadRatio int
 	// askedCount queries have been sent, the latest at askTime.
@@ -62,18 +68,22 @@ func (r *refusals) getRetryTime(hedgeDelay time.Duration) time.Time {
 }
 
 // IsOverloaded reports whether a peer has refused the lookup and none has answered it, or whether several
-// holders are still busy.
+// holders are still busy. Only the refusals of several peers count beyond maxUnconfirmedTime.
 func (l *Lookup) IsOverloaded(now time.Time) bool {
 	if len(l.busyPeers) >= minBusyHolderCount {
-		return now.Sub(l.busyPeers[len(l.busyPeers)-1].retryTime) < 2*QueryTimeout
+		isRecent := now.Sub(l.busyPeers[len(l.busyPeers)-1].retryTime) < 2*QueryTimeout
+		return isRecent && now.Sub(l.busyTime) < maxUnconfirmedTime
 	}
-	return l.isRefused()
+	peers := l.refusals.peers
+	isConfirmed := slices.ContainsFunc(peers, func(peer *candidate) bool { return peer.contact != peers[0].contact })
+	return isConfirmed || l.isRefused() && now.Sub(l.refusals.firstTime) < maxUnconfirmedTime
 }
 
 func (l *Lookup) isRefused() bool { return len(l.refusals.peers) > 0 }
 
 func (l *Lookup) handleRefusal(now time.Time, refused Refused) {
 	query := refused.Query
+	l.refusals.firstTime = cmp.Or(l.refusals.firstTime, now)
 	l.refusals.overloadRatio = refused.OverloadRatio
 	l.queries = slices.DeleteFunc(l.queries, func(open *Query) bool { return open == query })
 	l.actions = append(l.actions, CloseQuery{Query: query})
