@@ -194,7 +194,7 @@ With 16 hosts against real nodes in virtual time, 13 of 20 requests of another h
 
 ### Costs and limits
 
-- A refusal is not authenticated. One lying node makes a fetch without any other answer ask one node at a time, and keeps it from the entry nodes. On a path that drops every honest reply, that fetch fails where it would have used HTTPS.
+- A refusal is not authenticated. One lying node makes a fetch without any other answer ask one node at a time, and keeps it from the entry nodes. On a path that drops every honest reply, that fetch fails where it would have used HTTPS. [A review](liveness-and-shedding-review.md) has since limited a single refuser to 6 s.
 - The mark is voluntary. Wallets of e161c7d, and a flood, are not shed, and go before new fetches. Those keep 1 in 64 of what a node serves.
 - One in 4,080 endpoints of e161c7d has request IDs in the marked range at any time, and an overloaded node sheds its requests.
 - A page needs 3 connections for a quorum, and each is shed by itself.
