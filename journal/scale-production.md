@@ -39,3 +39,62 @@ The last column differs in build, machines and ledger, so it does not show the g
 - **One machine was a whole region,** and 5 near copies of the day filled its disk. Its nodes logged the error and declined offers. Their near copies were then deleted or blocked by hand, so the first two columns lack most of them.
 - With 40% of the machines erased and restarted, no piece had fewer than 4 live copies. A node had 12 times the data of the full run, so repair saturated the machines for over 4 minutes, and 6% of 500 fetches/s failed.
   The check of each history then took minutes at the nodes' niceness, so it now runs without one.
+
+## The first full run, at 992b0c6d
+
+240 machines of 8 cores ran 50,160 nodes for 22 minutes, with envelopes. The ledger had the whole last day and 92,800 old blocks of 67 kB. More would have filled the smallest region's disks for minutes.
+[The tables](where-the-time-goes.md#50000-nodes) have its figures. No answer was wrong, and no node crashed. The steps ran in this order, and the 30% stayed down from the first to the fourth.
+
+| Load | Network file | What happened |
+| --- | --- | --- |
+| 30,000/s after the usual warm-up, with the fault at 35 s | Old | 35% failed in the first 10 s, and still 6% after 70 s |
+| 30,000/s without a warm-up | Old | 0.3% failed. A recent header's p99 was 3 s |
+| 30,000/s | Current | No failure under a floor of 5 s |
+| The same and 70,000 polls/s | Current | 14 failures of 2.5 million |
+| 20,000 to 80,000/s, all up | Current | The machines saturated at 60,000 |
+| 3,000/s; 40% of the machines erased; 5 minutes later 60% of the nodes paused | Current | Nothing was lost |
+
+The plan had the old file throughout. It was replaced after the second load, because the seeds hid everything else.
+
+### The seeds are the bottleneck
+
+Each of the 5 live seeds received 5,100 requests a second from 6,000 new wallets, so a wallet asked nearly all of them. A reply averaged about 3.2 kB, so 100 Mbit/s carry under 4,000.
+They answered 1,900 to 3,700 on 0.5 to 0.9 cores, and shed or dropped the rest. The rehearsals had a twelfth of the wallets for as many seeds.
+
+The warm-up has only new wallets, which is five times production's rate of them. A wallet that fails learns no contact, so its next fetch goes to the seeds again. That is the likely reason why a burst of 10 s was still visible 70 s later.
+Nearly all of those failures had met a refusal, and had not tried an entry node.
+
+### With a current file
+
+| `wifi`, returning wallets, from a sample | p50; p99, ms | Floor, mean | Requests | Met a refusal |
+| --- | --- | --- | --- | --- |
+| Old header by hash; by number | 119; 313, and 230; 539 | 82 | 9.3; 16.9 | 3%; 5% |
+| Payload of the newest 75 blocks, by number | 252; 588 | 208 | 12.2 | 38% |
+| The same by hash | 273; **1,538** | 208 | 14.0 | **66%** |
+| Payload of the rest of the slots | 255 to 276; 603 to 687 | 210 | 11.6 to 12.7 | 29 to 45% |
+| Payload of the rest of the day | 350 to 365; 982 to 1,027 | 211 | 15.9 to 17.9 | 37% |
+
+- **Slots work at this size where the number is known:** their p99 is that of the floor.
+- **The newest blocks by hash set the tail.** Only a hash can name a block without confirmations, which its slot may still be fetching. Wallets may also all ask the same contacts for one hash. Neither was traced.
+- **The rest of the day is the next cause.** Those blocks have 23 holders, and need two referrals.
+- **Cache fills were 55 kB/s per node,** or 0.39 bytes per verified byte, against 0.04 on 480 nodes. Without them the upload would meet its target of 1.25. Which blocks were filled was not recorded.
+- Nodes held 10.4 blocks of their slot on average. With three quarters of them keeping one, 12 were expected.
+
+### The rising rate
+
+| Fetches/s, 20 s each | 20,000 | 40,000 | 60,000 | 80,000 | Then 20,000, for each 10 s |
+| --- | --- | --- | --- | --- | --- |
+| Failed | 0.01% | 0.06% | 0.5%, then 2.7% | 14%, then 30% | 9.6; 8.4; 5.7; 2.8% |
+| Machines busy | 51% | 72% | 88% | 92% | 82; 74; 70; 52% |
+
+The limit was the machines' CPU, and the load generators lagged by 6.6 s at p99, so this is no limit of real volunteers. Successful fetches stayed at 56,000 a second or more.
+**Recovery took longer than 40 s,** against a target of 30. The run does not separate the generators' backlog from the mesh's.
+
+### Erased and hung
+
+- 96 machines lost their data and started 20,000 empty nodes. The fewest live copies were 2, and 5 minutes later every piece had 12 or more on disk. 0.27% of the fetches failed in the first minute, mostly in their transfer.
+- With 60% then paused, 1 fetch of 403,624 failed. 3 pieces had no live copy, and 2 still had none after 150 s, although paused disks held at least 15. All others then had 7 or more.
+  The bridge said "cut off" and kept sending: slots received 4.2 kB/s, and the share of "not yet available" stayed at 12%.
+- A payload's p99 on `wifi` was 2.9 s there. 74% of the slowest used HTTPS after 3.3 s of lookup.
+- **About 30 pieces got 190 to 490 copies** after the erasure. There are 32 tiles among the recent headers, which each new node reads, but the pieces were not identified.
+- The bridge counted 67,664 nodes, since it still had the erased ones in its peak.

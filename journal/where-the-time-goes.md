@@ -150,3 +150,33 @@ This has the state machine, cheaper repair, bridges with parts of the ID space, 
 - Publishing took 8.4 ms of node CPU per stored copy, against 11.2, and left a quarter of the cores idle. The one bridge that was watched needed 80 to 90 s for each part of 2,770 blocks, whatever the number of parts in its claim.
 - At the fault every piece had at least 4 live copies, and 130 s later at least 8. The fullest disk was at 99.2% of its cap, and the largest node had 209 MB resident.
 - A deletion audit of 65,536 blocks took 45 s and 140 s of CPU. It rightly failed: 3 minutes after the fault, 7.7% of them had fewer than 12 copies.
+
+## 50,000 nodes
+
+One run of 992b0c6d with [production's traffic](scale-production.md#the-first-full-run-at-992b0c6d): 50,160 nodes on 240 machines with 1,920 cores, `field` links with envelopes, native clients on 180 machines, and 20% hourly churn.
+The rows cover every request that was sent.
+
+| Phase | Half; 90%; last | Limit | Nodes | Bridges | Other | Disk | Stolen | Idle | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join | 17; 21; 30 s | 4 s, for 800 peers at 0.2 ms | 1,328 | 0 | 357 | 0 | 172 | 54 | Were mostly among the slowest machines by their measured speed |
+| Publish | 101; 108; 114 s | About 55 s: 1.1 TB of copies, slots and recent headers, at the tunnels' best rate of 20 GB/s | 1,213 | 62 | 384 | 1 | 155 | 98 | Not examined |
+
+A node took 0.56 s of CPU until 90% of the machines had joined. Its table then grew from about 800 to 1,790 peers during the publishing, which that figure omits.
+
+| 30,000 fetches/s, 30% down | Recent header, `wifi` | Payload, `wifi` | Payload, `cellular` | Failed, floor under 5 s | Nodes | Clients | Other | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Limit: p50; p99 | 41; 41 | 186; 588 | 649; 1,646 | | | | | | | |
+| Old file, after a burst of new wallets | 59; infinite | 404; infinite | 927; infinite | 8.9% | 498 | 245 | 290 | 1 | 108 | 767 |
+| Old file | 55; 2,982 | 325; 4,796 | 823; 6,455 | 0.30% | 419 | 244 | 258 | 1 | 141 | 849 |
+| Current file | 56; 338 | 312; 1,108 | 776; 2,172 | 0 of 898,066 | 433 | 253 | 247 | 1 | 158 | 822 |
+
+| The slowest 1%, with a current file | Lookup + transfer + hold, ms | Floor | Why |
+| --- | --- | --- | --- |
+| Recent header, `wifi` | 239 + 0 + 207 | 40 | 97% are new wallets, which wait for a quorum |
+| Payload, `wifi` | 616 + 816 + 1 | 230 | 75% met a refusal, and 63% were by hash |
+| Payload, `cellular` | 807 + 1,334 + 1 | 872 | 72% met a refusal |
+
+- **Fetches wait; over 40% of the cores are idle.** With an old file they wait for the seeds' uplinks. With a current one they wait for referrals and for holders that refuse.
+- With a current file, payloads are within twice their limit at p99: 1.88 on `wifi`, 1.32 on `cellular` and 1.13 on `weak`. Recent headers are at 8 times.
+- A fetch took 11.8 requests, 14.4 + 8.4 ms of CPU, and 1.62 uploaded bytes per verified one. At e161c7d a mesh of this size took 43 requests and 66 + 21 ms, on other traffic and without envelopes.
+- Nodes received 2.2 probes a second under load before the fault, 3.1 in the 45 s after it, and 1.6 after 3 minutes. The mean node had 70 to 77 MB resident, and the largest 444.
