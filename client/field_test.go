@@ -207,8 +207,14 @@ func (m *fieldMesh) drawRequest() (name string, kind content.Kind, reference con
 }
 
 // measureRound runs one fetch of each wallet.
-func (m *fieldMesh) measureRound(age string, wallets []fieldWallet) {
+func (m *fieldMesh) measureRound(age string, wallets []fieldWallet) seedLoad {
 	m.renewCheckpoint()
+	load := m.measureSeedLoad(wallets, func() { m.fetchOnce(age, wallets) })
+	m.t.Logf("%s: %.2f requests to the seeds, and %.0f bytes from them", age, load.requestCount, load.replySize)
+	return load
+}
+
+func (m *fieldMesh) fetchOnce(age string, wallets []fieldWallet) {
 	var fetching sync.WaitGroup
 	for _, wallet := range wallets {
 		name, kind, reference := m.drawRequest()

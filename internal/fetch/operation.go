@@ -204,7 +204,7 @@ func (o *operation) stepLookup(event lookup.Event) time.Time {
 func (o *operation) sendQuery(ask lookup.Ask) {
 	sent, get := &exchange{download: o.download, query: ask.Query}, &ask.Query.Request
 	get.CacheKey = o.request.CacheKey
-	if o.search.AsksForHead {
+	if o.search.AsksForHead && !ask.Query.IsCheckpointOnly {
 		get.AskForHead(*o.request.Confirmations)
 	}
 	if known := o.fetcher.GetNewestCheckpoint(); known != nil {

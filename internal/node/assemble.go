@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/ed25519"
+	"slices"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/content"
@@ -25,6 +26,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/internal/storage/statesync"
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
+	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -95,6 +97,9 @@ func (n *node) buildParts() {
 	n.buildRecent()
 	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.recent, n.isReconciled)
 	n.server.IsCaughtUp = n.isCaughtUp.Load
+	n.server.IsSeed = slices.ContainsFunc(n.config.Network.Seeds, func(seed network.Seed) bool {
+		return seed.PublicKey == n.self.PublicKey
+	})
 	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, GetState: n.archive.GetState, WaitForHeader: n.recent.Headers.WaitForHeader, Fetch: n.fetchPiece})
 	n.buildMaintenance()
 	backend := gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n}

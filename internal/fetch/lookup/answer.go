@@ -30,6 +30,11 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	if l.isConcluded {
 		return
 	}
+	if query.IsCheckpointOnly {
+		l.planSeedFallback(now, query)
+		return
+	}
+	l.seedFallback.isDone = true
 
 	isProven, wasByHash := evidence.IsProven && l.verdict.isCurrent(evidence, l.getView(now)), query.Request.Hash != nil
 	if err := evidence.CheckFork(); isProven && err != nil {

@@ -45,7 +45,7 @@ func (l *Lookup) suspectsOutage() bool {
 // directory of departed nodes costs no timeout. Otherwise they join later waves.
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	l.foundSeeds = append(l.foundSeeds, contacts...)
-	added := l.search.addPath(contacts)
+	added := l.addSeedPath(contacts)
 	if l.isRefused() {
 		l.search.followed = added
 		return
@@ -64,28 +64,26 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		l.askPeers(now, l.search.takeSeveral(added, minRoundTokens-askedCount), l.getCause())
 		return
 	}
-	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), 1+spareSeedCount
+	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), l.countFirstSeeds()
 	if !l.config.Memory.HasAnswer() && len(l.queries) > 0 {
 		// The name server's delay is the only measure of the link.
 		resolveDelay := min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/4), 2*initialRoundTrip)
 		hedgeDelay = computeReplyTimeout(max(resolveDelay, initialRoundTrip/2))
 		l.resolveDelay = cmp.Or(l.resolveDelay, resolveDelay)
 	}
-	// A payload takes several round trips, so it also gains from the choice of a near seed.
-	isFirstPayload := l.config.LateSeedCount > 0 && l.question.Kind != content.KindHeader
-	if l.question == CheckpointKey || l.config.NeedsQuorum || isFirstPayload {
-		missingCount = QuorumSize + spareSeedCount
-	}
 	for _, query := range l.queries {
 		if query.isAnswered && l.question != CheckpointKey && (!l.config.NeedsQuorum || l.verdict.hasWitnesses()) {
 			return
+		}
+		if l.startsFromSeeds() && query.peer.wave > 1 && !slices.Contains(l.foundSeeds, query.Contact) {
+			continue // A referred node does not replace a seed.
 		}
 		if query.isAnswered || now.Sub(query.sendTime) < hedgeDelay && slices.Contains(l.foundSeeds, query.Contact) {
 			missingCount--
 		}
 	}
 	wave := l.search.takeSeveral(added, missingCount)
-	if l.askPeers(now, wave, l.getCause()); len(wave) > 0 {
+	if l.askSeeds(now, wave); len(wave) > 0 {
 		l.search.nextWaveTime = now.Add(hedgeDelay)
 		if l.config.NeedsQuorum || l.config.LateSeedCount > spareSeedCount {
 			// So many seeds include a live one, which may be far.
@@ -94,6 +92,15 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	} else if len(l.foundSeeds) <= shortListLength {
 		l.allowance.AddTokens(1) // Departed bootnodes may have used up the others.
 	}
+}
+
+// addSeedPath returns the path that has contacts. The seeds of a new wallet share one, and so one share of its hedges.
+func (l *Lookup) addSeedPath(contacts []wire.Contact) *path {
+	if !l.startsFromSeeds() || !slices.Contains(l.search.paths, l.spareSeeds) {
+		return l.search.addPath(contacts)
+	}
+	l.search.addCandidates(l.spareSeeds, contacts)
+	return l.spareSeeds
 }
 
 // probeOwnRegion asks the contacts of a far seed's answer that may be near the client, after a wave has followed the

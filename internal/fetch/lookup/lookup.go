@@ -92,6 +92,8 @@ type Config struct {
 type Query struct {
 	Contact wire.Contact
 	Request wire.Get
+	// IsCheckpointOnly is true if Request is for CheckpointKey in place of the piece.
+	IsCheckpointOnly bool
 
 	peer       *candidate
 	sendTime   time.Time
@@ -114,6 +116,8 @@ type Lookup struct {
 	resolution *content.Evidence
 	// foundSeeds are the contacts of all SeedsFound events.
 	foundSeeds []wire.Contact
+	// spareSeeds is their path in the current search.
+	spareSeeds *path
 	// resolveDelay is the time that the name server took, if that is the client's first measure of its link, or 0.
 	resolveDelay time.Duration
 	// regionProbeCount requests have followed the later referrals of far seeds.
@@ -148,7 +152,8 @@ type Lookup struct {
 	// isConcluded is true once the fetch has an outcome, and needs only answers for a quorum.
 	isConcluded bool
 
-	refusals refusals
+	refusals     refusals
+	seedFallback seedFallback
 
 	queries []*Query
 	verdict verdict
@@ -243,8 +248,9 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 		return l.advanceRefused(now), nil
 	}
 	if l.needsHolder() {
+		fallbackTime := l.advanceSeedFallback(now)
 		err := l.advanceSearch(now)
-		return l.search.nextWaveTime, err
+		return timing.GetEarlier(l.search.nextWaveTime, fallbackTime), err
 	}
 	if !now.Before(l.extensionTime) {
 		l.extendSearch(now)
@@ -271,7 +277,7 @@ func (l *Lookup) startSearch() {
 		seeds = l.planBootstrapWave(seeds)
 	}
 	l.search.addPath(seeds)
-	l.search.addPath(l.foundSeeds)
+	l.spareSeeds = l.search.addPath(l.foundSeeds)
 }
 
 func (l *Lookup) advanceSearch(now time.Time) error {
@@ -304,6 +310,9 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 	isRoundStart := l.startedRound < l.round
 	if l.startedRound = l.round; isRoundStart {
 		l.allowance.RenewTokens()
+	}
+	if l.startsFromSeeds() && !l.hasAnswer && l.round == 0 && l.search.waveCount > 0 {
+		l.search.followed = l.spareSeeds // They are likelier to be live than bootnodes.
 	}
 	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
 	if redirect := l.search.redirect; isRoundStart && l.round <= maxBusyRounds && redirect != nil && redirect.findUnasked() != nil {

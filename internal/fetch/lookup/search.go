@@ -147,7 +147,13 @@ func (s *search) addContacts(referrer *candidate, contacts []wire.Contact, kind 
 }
 
 func (s *search) fillPath(added *path, contacts []wire.Contact) {
-	added.candidates = make([]*candidate, 0, len(contacts))
+	s.addCandidates(added, contacts)
+	s.paths = append(s.paths, added)
+}
+
+// addCandidates appends those of contacts to added that it lacks.
+func (s *search) addCandidates(added *path, contacts []wire.Contact) {
+	added.candidates = slices.Grow(added.candidates, len(contacts))
 	for _, contact := range contacts {
 		known := s.candidates[contact]
 		if known == nil {
@@ -158,7 +164,6 @@ func (s *search) fillPath(added *path, contacts []wire.Contact) {
 			added.candidates = append(added.candidates, known)
 		}
 	}
-	s.paths = append(s.paths, added)
 }
 
 // takeRetries returns the candidates of contacts, whether or not they have been asked.

@@ -106,6 +106,8 @@ func runSeedLoad(h *Harness) {
 	h.Report("requests per wallet", entries.computeMeanRequestCount())
 	h.Report("requests that the seeds received, per wallet", seeds.ComputeSum(MetricRequestsReceived)/walletCount)
 	h.Report("kB that the seeds sent, per wallet", seeds.ComputeSum(MetricSentBytes)/1000/walletCount)
+	busiestUplinkShare := 8 * slices.Max(seeds.ListRates(MetricSentBytes, 1)) / float64(netsim.StableUplink)
+	h.Report("% of its uplink that the busiest seed used", 100*busiestUplinkShare)
 	h.Report("CPU ms of the seeds, per wallet", 1000*seeds.ComputeSum(MetricCPUSeconds)/walletCount)
 	h.Report("% of its core that the busiest seed used", 100*busiestCoreShare)
 	h.Report("% of the machine that was idle", computeMachineShares(start.machine, end.machine).idle)

@@ -35,6 +35,8 @@ const (
 type Server struct {
 	// IsCaughtUp, if set, reports whether the node knows the signer rotations of its peers.
 	IsCaughtUp func() bool
+	// IsSeed is true if the network file lists the node as a seed.
+	IsSeed bool
 
 	index   *statesync.Slice
 	archive *replication.Archive
@@ -77,6 +79,11 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 	found := s.resolveKey(message.Key())
 	if s.observeRequest(from, message, found); found.entry == nil && message.IsContended() && s.waitForFill(ctx, found.id) {
 		found = s.resolveKey(message.Key())
+	}
+	if s.withholdsSpareCopy(message, found) {
+		reply := s.BuildReferral(message, request.ReplyLimit)
+		request.Reply(reply)
+		return reply
 	}
 	message, found = s.resolveItem(message, found)
 	reply := s.buildGetReply(from, message, found, request.ReplyLimit)
