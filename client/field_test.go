@@ -207,11 +207,10 @@ func (m *fieldMesh) drawRequest() (name string, kind content.Kind, reference con
 }
 
 // measureRound runs one fetch of each wallet.
-func (m *fieldMesh) measureRound(age string, wallets []fieldWallet) seedLoad {
+func (m *fieldMesh) measureRound(age string, wallets []fieldWallet) {
 	m.renewCheckpoint()
 	load := m.measureSeedLoad(wallets, func() { m.fetchOnce(age, wallets) })
 	m.t.Logf("%s: %.2f requests to the seeds, and %.0f bytes from them", age, load.requestCount, load.replySize)
-	return load
 }
 
 func (m *fieldMesh) fetchOnce(age string, wallets []fieldWallet) {
