@@ -41,6 +41,8 @@ The seeds are a tenth of this mesh, so they also serve as ordinary holders: a re
 With `-field-layout 1`, the first two rows have 8.8 and 6.1 kB, header p99s of 615 and 774 ms, and body p50s of 308 and 373 ms. A p99 rests on 6 fetches, and two runs of nearly the same code gave 620 and 792 ms.
 In `TestNewWalletsCostTheSeedsLittle`, a header costs the seeds 3.6 kB in place of 5.6.
 
+On real processes, one run of `scenario seed-outage --nodes 120 --bootnodes 80 --rate 80 --blocks 400 --block-size 20kB` on 6 busy cores had no failure. After the fault, p50 was 175 ms and p99 394 ms, at 8.0 requests per fetch.
+
 **Calculated for production,** with replies of 2.4 kB for a header, 2.0 for a referral and 0.55 for a checkpoint: about 5.2 kB and 5.3 requests per wallet. That is 4,000 requests a second and half of the uplink for each live seed. It was not measured at that size.
 
 ## What it costs, and what failed
