@@ -187,3 +187,51 @@ func TestProgressFromBeforeAFinishedRunSkipsNoBlock(t *testing.T) {
 		}
 	})
 }
+
+// A bridge reads that all units were saved in run 0, and only 2 s after its start that a peer has begun run 1.
+func TestStartingBridgeReadsItsPeersBeforeItEndsTheRange(t *testing.T) {
+	runCases(t, map[string]bool{"slow start": true, "empty disk": false}, func(t *testing.T, isResuming bool) {
+		f := newFixture(t, 20, synthetic.Config{BlockCount: 40})
+		f.config.DataDirectory = t.TempDir()
+		f.config.PeerURLs = []string{"http://peer"}
+		f.config.Part = units.Part{Count: 1}
+		f.config.Source = &pacedSource{Source: f.source, delay: 200 * time.Millisecond, turn: make(chan struct{}, 1)}
+		var stale sharedDocument
+		var startTime time.Time
+		f.config.fetchJSON = func(_ context.Context, _ string, value any) error {
+			document := stale
+			if time.Since(startTime) >= 2*time.Second {
+				document.Run++
+				document.States = make([]unitState, len(stale.States))
+			}
+			*value.(*sharedDocument) = document
+			return nil
+		}
+		openMember := func() *bridge {
+			b, err := openBridge(f.config, f, new(transport.Counters))
+			if err != nil {
+				t.Fatal(err)
+			}
+			return b
+		}
+		b := openMember()
+		stale = b.shared.getDocument()
+		stale.States = slices.Repeat([]unitState{unitSaved}, len(stale.States))
+		if isResuming {
+			b.closeFiles()
+			if err := writeDocument(b.shared.path, stale); err != nil {
+				t.Fatal(err)
+			}
+			b = openMember()
+			time.Sleep(peerTimeout) // It opens a long chain from a slow disk.
+		}
+		defer b.closeFiles()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		startTime = time.Now()
+		if err := b.runStages(ctx); err != nil {
+			t.Fatal(err)
+		}
+		f.checkSaved(units.BlockRange{Last: 39})
+	})
+}

@@ -107,6 +107,8 @@ func (b *bridge) listLateTileKeys() []recordKey {
 
 // finishUnits releases the claims of each saved unit, and lets the cursor pass the range once all are saved.
 func (b *bridge) finishUnits(ctx context.Context) error {
+	// The stored states, or the first peer's, may be of a run that other peers have finished.
+	minEndTime := time.Now().Add(peerTimeout)
 	for timing.Sleep(ctx, unitCheckInterval) {
 		b.shared.updatePlan(func(plan *sharedPlan) {
 			for _, unit := range plan.finishUnits(b.tracker.areKeysSaved, time.Now()) {
@@ -116,7 +118,8 @@ func (b *bridge) finishUnits(ctx context.Context) error {
 			}
 		})
 		isFinal := b.tracker.getState().Version().Size > b.Last
-		if isFinal && b.tracker.areKeysSaved(b.listLateTileKeys()) && b.shared.tryEndRun(time.Now()) {
+		hasReadPeers := !time.Now().Before(minEndTime)
+		if isFinal && hasReadPeers && b.tracker.areKeysSaved(b.listLateTileKeys()) && b.shared.tryEndRun() {
 			b.tracker.skipRange()
 			return nil
 		}

@@ -53,8 +53,6 @@ type finishedDocument struct {
 type sharedProgress struct {
 	layout                  unitLayout
 	job, path, finishedPath string
-	// minEndTime lets a bridge that resumes read whether its peers have begun a later run.
-	minEndTime time.Time
 
 	mutex sync.Mutex
 	run   uint64
@@ -105,7 +103,6 @@ func (b *bridge) openSharedProgress(directory string) {
 	exists, err := readDocument(b.shared.path, &stored, &stored.Version)
 	if exists && err == nil {
 		err = b.shared.mergeDocument(stored)
-		b.shared.minEndTime = time.Now().Add(peerTimeout)
 	}
 	if err != nil {
 		b.Logger.Warn("ignoring the stored progress of the range", "path", b.shared.path, "error", err)
@@ -143,10 +140,10 @@ func (s *sharedProgress) mergeDocument(document sharedDocument) error {
 }
 
 // tryEndRun reports whether all units are saved. If so, they stay saved.
-func (s *sharedProgress) tryEndRun(now time.Time) bool {
+func (s *sharedProgress) tryEndRun() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.isEnded = !now.Before(s.minEndTime) && bytes.Count(s.plan.states, []byte{unitSaved}) == len(s.plan.states)
+	s.isEnded = bytes.Count(s.plan.states, []byte{unitSaved}) == len(s.plan.states)
 	return s.isEnded
 }
 
