@@ -44,6 +44,8 @@ type meshSize struct {
 	fileSize network.MeshSize
 	// firstPollTime is when a node first answered.
 	firstPollTime time.Time
+	// reportedCount is the largest size that the nodes have reported, until peak is set. In a partition they forget it.
+	reportedCount int
 	// isDraining has the nodes whose latest answer showed a drain, and that knownCount still includes.
 	isDraining map[wire.Contact]bool
 	// overrideEnd is when the nodes have forgotten a loss that the operator has confirmed.
@@ -162,6 +164,7 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		s.knowsMembers = false
 	}
 	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
+		s.reportedCount = max(s.reportedCount, poll.GetReportedSize())
 		knownCount := cmp.Or(max(s.knownCount, s.fileSize.NodeCount), reachedCount)
 		return quorumRule{knownCount: knownCount, isSizeUnknown: true}
 	}
@@ -170,12 +173,13 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 			s.knownCount, s.countsKeys = poll.ConvertKeyCount(s.knownCount), false
 		}
 		if s.knownCount == 0 {
-			s.validTime = now
+			s.validTime = s.firstPollTime
 		}
 		s.earlierSize = cmp.Or(s.knownCount, s.fileSize.NodeCount)
 		if !isOverridden {
-			s.knownCount = max(s.knownCount, poll.EstimateMeshSize())
+			s.knownCount = max(s.knownCount, s.reportedCount, poll.EstimateMeshSize())
 		}
+		s.reportedCount = 0
 		s.resetPeak(s.knownCount, now)
 	}
 	s.followNodes(poll, now)

@@ -48,8 +48,9 @@ func (f *sizeFile) getSize() meshSize {
 }
 
 func (f *sizeFile) saveSize(size meshSize) error {
+	nodeCount := max(size.knownCount, size.reportedCount)
 	document := sizeDocument{
-		Version: documentVersion, NodeCount: uint32(size.knownCount), IsWeighted: !size.countsKeys,
+		Version: documentVersion, NodeCount: uint32(nodeCount), IsWeighted: !size.countsKeys,
 		AddressWeight: uint32(size.countLimits.PerAddress), SubnetWeight: uint32(size.countLimits.PerSubnet),
 		KeyCount: uint32(size.keyCount), ValidTime: size.validTime.UTC(),
 	}

@@ -130,3 +130,62 @@ func TestNewNodesGiveNoQuorumToABridgeWithoutMembers(t *testing.T) {
 		assertAllSaved(t, b)
 	})
 }
+
+// The mesh has grown from 100 to 200 nodes. The bridge starts among 49 of them and 21 new ones.
+func TestWaitingBridgeKeepsTheSizeThatTheNodesReported(t *testing.T) {
+	type testCase struct{ hasStoredSize, restarts bool }
+	runCases(t, map[string]testCase{
+		"new bridge":              {},
+		"stored size":             {hasStoredSize: true},
+		"stored size and restart": {hasStoredSize: true, restarts: true},
+	}, func(t *testing.T, test testCase) {
+		const hour, earlierCount, sideCount = 3600, 49, 70
+		f := newFixture(t, 200, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
+		f.config.DataDirectory = t.TempDir()
+		f.config.Network.ExpectedSize.NodeCount = 100
+		updateNodes := func(reachableCount int, getStatus func(index int) wire.Status) {
+			f.updateNodes(func(rank int, node *fakeNode) {
+				index := rank * 37 % len(f.nodes) // Each group of nodes is spread over the ID space.
+				status := getStatus(index)
+				node.isUnreachable = index >= reachableCount
+				node.status.Uptime = status.Uptime
+				node.status.CutOffUptime = status.CutOffUptime
+				node.status.KnownNodeCount = status.KnownNodeCount
+			})
+			f.updateListing()
+		}
+		if test.hasStoredSize {
+			updateNodes(100, func(int) wire.Status { return wire.Status{Uptime: hour, KnownNodeCount: 100} })
+			f.publishRange(time.Minute)
+			time.Sleep(time.Hour)
+		}
+		setSide := func(cutOffCount int, knownCount uint32) {
+			updateNodes(sideCount, func(index int) wire.Status {
+				if index < cutOffCount {
+					return wire.Status{Uptime: 9 * hour, CutOffUptime: 9*hour - 30, KnownNodeCount: knownCount}
+				}
+				return wire.Status{Uptime: 120, KnownNodeCount: knownCount}
+			})
+		}
+		setSide(earlierCount, 200)
+		f.config.Last = units.NoLastBlock
+		firstRunTime := time.Hour
+		if test.restarts {
+			firstRunTime = time.Minute
+		}
+		b, waitForResult := f.startBridge(firstRunTime)
+		time.Sleep(2 * time.Minute)
+		// The nodes forget the other side, and a poll overestimates the earlier ones by 2 points.
+		setSide(earlierCount+2, sideCount)
+		if test.restarts {
+			_ = waitForResult() // The timeout has stopped the bridge.
+			b, _ = f.startBridge(time.Hour)
+		}
+		f.followSource(2 * time.Minute)
+		assertCutOff(t, b, 0)
+
+		updateNodes(200, func(int) wire.Status { return wire.Status{Uptime: 9 * hour, KnownNodeCount: 200} })
+		f.followSource(2 * time.Minute)
+		assertAllSaved(t, b)
+	})
+}
