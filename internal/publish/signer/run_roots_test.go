@@ -119,6 +119,9 @@ func TestSignersReadOnlyRecentBlocksAndEachOnce(t *testing.T) {
 		var readCount atomic.Int64
 		counting := indexEditedBlocks(func(context.Context, *ledger.Block) { readCount.Add(1) })
 		collector := connectSigners(t, counting, counting, counting)
+		// The signers build their stored runs in the background. Only the reads that requests cause count.
+		time.Sleep(10 * runPollInterval)
+		readCount.Store(0)
 		origin := openIndexedLedger(t)
 		for _, number := range []uint64{firstIndexedBlock - 1, firstIndexedBlock} {
 			_, err := collector.CollectRunRoot(t.Context(), index.RunID{FirstNumber: number},
