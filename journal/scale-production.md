@@ -7,6 +7,7 @@ Questions that one machine cannot answer, written before the runs:
 3. What do joining and probing cost with the tables of 50,000 nodes? Does a block reach the 3,000 nodes of its slot?
 4. Is anything lost when 40% of the machines are erased and 60% of the nodes then hang? At which rate does the mesh break, and does it recover?
 5. On 20 machines again: how much of the tunnels' cost do links with `envelopes=true` remove, at an MTU of 60,000?
+6. After the full run, on 20 machines: near buckets and sampled referrals start above 1,000 nodes, which no scenario reaches. Do they work with real wallets, and what do they gain?
 
 All runs use [the scale test](../docs/scale-test.md#productions-traffic) on virtual machines whose cores also carry the tunnels between them. Each figure is from one run.
 
@@ -77,7 +78,7 @@ Nearly all of those failures had met a refusal, and had not tried an entry node.
 - **Slots work at this size where the number is known:** their p99 is that of the floor.
 - **The newest blocks by hash set the tail.** Only a hash can name a block without confirmations, which its slot may still be fetching. Wallets may also all ask the same contacts for one hash. Neither was traced.
 - **The rest of the day is the next cause.** Those blocks have 23 holders, and need two referrals.
-- **Cache fills were 55 kB/s per node,** or 0.39 bytes per verified byte, against 0.04 on 480 nodes. Without them the upload would meet its target of 1.25. Which blocks were filled was not recorded.
+- **Cache fills were 55 kB/s per node,** or 0.39 bytes per verified byte, against 0.04 on 480 nodes. That is all of the upload above its target of 1.25. Which blocks were filled was not recorded.
 - Nodes held 10.4 blocks of their slot on average. With three quarters of them keeping one, 12 were expected.
 
 ### The rising rate
