@@ -99,3 +99,19 @@ The limit was the machines' CPU, and the load generators lagged by 6.6 s at p99,
 - A payload's p99 on `wifi` was 2.9 s there. 74% of the slowest used HTTPS after 3.3 s of lookup.
 - **About 30 pieces got 190 to 490 copies** after the erasure. There are 32 tiles among the recent headers, which each new node reads, but the pieces were not identified.
 - The bridge counted 67,664 nodes, since it still had the erased ones in its peak.
+
+## Near buckets and fewer bytes from seeds, on 4,180 nodes
+
+The method is that of the last rehearsal, with 30% down, on other machines. The table has `wifi` wallets, and exact percentiles in ms. No answer was wrong, and no request in the table failed under a floor of 5 s.
+
+| | be72d507 | d3f86f76: [near buckets](near-buckets.md), shedding and more | Those nodes 2 minutes later, with the wallets of [seed-load](seed-load.md) |
+| --- | --- | --- | --- |
+| Payload: p50; p99; refused | 276; 1,008; 21% | 264; 1,010; 12% | 253; 960; 15% |
+| A new wallet's payload from a slot | 383; 1,216; 48% | 354; 1,276; 25% | 392; 1,224; 35% |
+| Old header | 162; 767 | 163; 744 | 151; 642 |
+| Recent header | 55; 288 | 54; **422** | 52; **417** |
+| A new wallet's first header | 228; 429 | 265; **610** | 263; **608** |
+
+**The refusals halved, and the payloads' p99 did not move.** The headers got slower, but one of the 5 live seeds was on a machine that lost 52% of its time to steal, so the run does not show the cause.
+That machine also ran wallets in the second column. Its load generator lagged by 19 s, and 8,035 of its requests failed; the column omits them.
+The ranking by stolen time had not excluded it. Node CPU after the fault was 16.0 ms per fetch there, and 9.9 two minutes later, against 12.6.

@@ -187,6 +187,10 @@ create_nodes() {
   echo "$network" >"$network_file"
   jq "${jq_flags[@]}" '.seeds = [($stable / "\n")[$count:2 * $count][] | sub(":"; ".seed.test:")] |
     .bootnodes[] |= (. / ":" | "\(.[0]):\(.[1] | tonumber + 5000)")' <<<"$network" >"$work_directory/aged-network.json"
+  # A seed learns from its own file that it is one.
+  if has_stable_node && ((host_index >= entry_count)); then
+    jq --arg seed "${identities%%$'\n'*}" '.seeds += [$seed]' <<<"$network" >"$network_file"
+  fi
 }
 
 start_nodes() {
