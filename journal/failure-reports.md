@@ -115,10 +115,11 @@ A home node whose router restarts would do the same.
 **Fix.** The first contact after 4 or more failures without any contact marks the return of the node's link. For 5 s its repair then offers no record.
 That applies at most once a minute, so that neither a flapping link nor a survivor with few contacts stops repairing. The check follows the offer's inventory, whose answer is often that first contact.
 
-| Datagrams per fetch, against a limit of 3 times the usual | Runs at fixed phases | Failed | Worst |
+| Datagrams per fetch, against a limit of 3 times the usual | Runs | Failed | Worst |
 | --- | --- | --- | --- |
 | Before | 30, mostly at 3 s and 11 to 12 s | 9 | 3.5 |
 | After | 12, of which 8 at those phases | 0 | 2.5 |
+| After, at random phases | 40 | 0 | 2.4 |
 
 **Cost.** Repair can start 5 s later after an outage that looks like one of the node's own link.
 **Not chosen.** Waiting while the endpoint is late covers only 1 to 2 s after a pause and no outage of a link, and would stop urgent repair in a long CPU overload. It was not built.
