@@ -14,6 +14,10 @@ import (
 // mesh, so at most one side of a partition resumes.
 const maxMinorityPercent = 50
 
+// minShrinkAnswerCount answers must show that the mesh has shrunk. Fewer nodes cannot save a block, and one or two
+// dishonest ones would decide their median.
+const minShrinkAnswerCount = network.SavedCopies
+
 // quorumRule judges polls.
 type quorumRule struct {
 	// knownCount is the size of the whole mesh, or 0 until a node has answered.
@@ -133,6 +137,9 @@ func (s *meshSize) needsNewcomers(poll population.Poll, expectedCount int, now t
 // followNodes adopts the nodes' smaller size if they have not been cut off since the bridge last had a quorum.
 // The mesh has then shrunk in steps that the bridge would have followed, had it seen them.
 func (s *meshSize) followNodes(poll population.Poll, now time.Time) {
+	if poll.CountAnswers() < minShrinkAnswerCount {
+		return
+	}
 	reportedCount := poll.GetReportedSize()
 	isShrunk := reportedCount > 0 && reportedCount < s.knownCount && !placement.HasQuorum(poll.CountReached(), s.knownCount)
 	if isShrunk && poll.HasQuorum(reportedCount) && !s.validTime.IsZero() && poll.HasStayedConnected(now.Sub(s.validTime)) {
