@@ -33,3 +33,30 @@ Both recoveries accept a high s, as blocks before Homestead need. The input is a
 - **Third parties.** A round sends at most 8 pings, once each, and takes 64 referrals. A share f of a seed's table can aim 64 f pings a second.
 - **Expiry (F683).** The last page vouches for the earlier windows, because a bridge stops at the first that fails. It says nothing of the other pages of its own window, which is the whole of a run with up to 256 pages.
   If a few of those find no owners, the smaller runs can expire, and queries for those pages are unavailable until the bridge places them. A restart draws the other 4 pages again.
+
+## Seed witnesses and reported sizes
+
+A second model-run review, of [checkpoint-only answers](seed-load.md) and of F681. All tests ran in virtual time, and only the one named below is committed.
+
+**Tested: a bridge in a mesh of 100,** whose first polls reach few nodes. Each case then ran for 20 minutes.
+
+| Dishonest answers | Claimed size | Afterwards | Result |
+| --- | --- | --- | --- |
+| 1 of 1, 7 of 7 | 1, 7 | 40 nodes that have forgotten the others | **F690: "saved" on 40% of the mesh,** by a bridge with a stored size. A new bridge waited (1 of 1) |
+| 1 of 1 | 50,000 | 40 nodes | Waits |
+| 1 of 1 | 50,000 | 100 nodes that have kept running | Saves: it adopts their smaller size |
+| 1 of 1, 1 of 2 | 50,000 | 100 nodes that started after that poll | **F692: saves nothing,** also after its own restart |
+| 1 of 3, 5 of 30 | 50,000 | The same | Saves |
+
+F690 is older than F681: `followNodes` took the median of any number of answers. It now needs 8, and `TestFewAnswersDoNotShrinkTheKnownSize` failed in both cases without that.
+A mesh that shrinks below 8 weighted nodes while its bridge is stopped now needs `--expected-nodes`. By reading, 5 dishonest answers of 8 still suffice (F691).
+
+F692 does not end by itself, because the nodes' uptime never covers the time since the size was valid. By reading, any first poll that ended the wait could cause it before. F681 extends that to each poll during the wait.
+
+**Tested: the lookup alone.** A seed that answers for its checkpoint and then for the piece is one witness. A newer checkpoint in a checkpoint-only answer replaces the view, and prevents "not yet available".
+
+**By reading only:**
+
+- Witnesses and checkpoint votes are counted by key, and lease votes by subnet. A checkpoint-only reply passes the same verification, lease request and vote before the lookup sees it. It cannot carry an absence proof.
+- A seed that has answered for its checkpoint is a candidate for the piece again. A search can end before asking it once all listed owners were asked, or a number has resolved, and the next search has all seeds. No answer of "absent" rests on that.
+- A payload's first wave has 4 seeds in place of 6. With 3 of 8 silent, a dishonest one among the 4 is the only live one for 1 wallet in 35, and then names the other witnesses. Before, it had to outrun 2 honest seeds. That widens F93, and the same limit of the lease quorum.
