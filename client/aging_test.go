@@ -160,3 +160,17 @@ func TestClientFindsLastCopyWhenItsContactsHaveLeft(t *testing.T) {
 		testmesh.RequireNoError(t, fetchAfterVolunteersLeave(t, mesh, 1))
 	})
 }
+
+// Seeds are not learned as contacts, so a client that has heard only from them knows no live node.
+func TestBulkReadOfAClientWithoutContactsAsksTheSeeds(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		history, resolver := startAgedMesh(t, mesh)
+		for range 10 {
+			reader := newClient(t, mesh, client.Options{Resolver: resolver})
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			_, err := reader.FetchBulk(ctx, content.KindBlock, content.ByHash(history.Hashes[0]))
+			cancel()
+			testmesh.RequireNoError(t, err)
+		}
+	})
+}

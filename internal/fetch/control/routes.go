@@ -351,8 +351,10 @@ func (m *Machine) explainOffline() error {
 	return m.nodesErr
 }
 
+// resolveSeeds also serves a stalled bulk read if the client has few contacts: only seeds may have answered it.
 func (m *Machine) resolveSeeds(now time.Time) {
-	if r := &m.attempt.routes; r.resolveTime.IsZero() && m.mayUseBootstrap() {
+	isAllowed := m.mayUseBootstrap() || m.config.HasBootstrap && m.config.Link.NeedsSeeds()
+	if r := &m.attempt.routes; r.resolveTime.IsZero() && isAllowed {
 		r.resolveTime = now
 		m.addAction(ResolveSeeds{})
 	}
