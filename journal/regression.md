@@ -181,3 +181,50 @@ One run each on 4 cores of a shared machine, with 60 nodes. No answer was wrong.
 | --- | --- |
 | `peak --blocks 300 --duration 25s`, eef50c19 and 896563bd | p50 94 and 92 ms, p99 316 and 314, no failure. CPU per fetch **8.2** and **8.0** ms |
 | `recovery --node-cores 2 --blocks 300 --rate 60 --trigger delay-30,pause,load`, f083ddd3 | Passed, at 1.34, 2.86 and 1.04 times the usual 7.5 requests. The tenfold load failed no fetch. Before [the limit on seeds](overload.md#requests-during-a-pause-f530), `pause` took **3.20** times on such a mesh |
+
+## fdce254b against c065c980
+
+`scenario production --link field --dir /dev/shm/r`, three runs each, in turns, with the columns and the machine type of [the runs above](#runs-of-scenario-production). That link has no envelopes, so it is the same for both commits.
+No fetch of 34,378 in a run failed or was wrong, and P1, P2, P4 and P5 held. The p99 of the requests whose floor is under 1 s was not recorded.
+
+| Commit | Requests per fetch | Upload per byte | CPU ms, nodes + clients; steal | Recent header, `wifi`: p50; p99 | Payload p99 over its floor's: native; all clients | First header: requests; p99 | Largest node; volunteer, MB | Missed targets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| c065c980 | 9.6 | **1.61** | **20.1 + 23.2**; 0.2% | 50; 284 | **1.39**, 1.18, 1.13; **2.59, 1.42**, 1.14 | **8.4**; 864 | **208**; 93 | 6 |
+| c065c980 | 9.6 | **1.65** | **21.6 + 24.0**; 0.8% | 50; 283 | **1.45**, 1.18, 1.09; **2.28**, 1.30, 1.15 | **8.5**; 919 | **221; 103** | 5 |
+| c065c980 | 9.6 | **1.59** | **20.0 + 25.0**; 0.4% | 50; 284 | **1.33**, 1.19, 1.12; **2.54, 1.37**, 1.23 | **8.3**; 828 | **201**; 100, rounded | 6 |
+| fdce254b | 9.4 | **1.62** | **20.2 + 18.2**; 5.2% | 51; 285 | 1.14, 1.12, 1.04; **2.17, 1.32**, 1.16 | **8.5**; 846 | 97; 97 | 4 |
+| fdce254b | 9.3 | **1.60** | **20.3 + 19.7**; 3.4% | 51; 284 | 1.15, 1.11, 1.06; **2.01, 1.32**, 1.26 | **8.5**; 759 | 96; 96 | 4 |
+| fdce254b | 9.5 | **1.67** | **20.9 + 18.9**; 0.3% | 51; 284 | **1.32**, 1.09, 1.14; **2.23, 1.43**, 1.15 | **8.5**; 885 | 98; 98 | 5 |
+
+- The last column is the scenario's own count, which omits CPU, because that target is relative to e161c7d.
+- **The clients' CPU time includes gains of the lab's link emulator, which are not the product's.** These runs do not separate the two. The nodes' CPU time and the upload show no gain.
+- **Worse in every run:** before the fault, nodes took 18.7, 18.7 and 18.5 ms per fetch, against 16.5, 17.1 and 18.1. Steal was then 11.7, 2.5 and 0.3%, against 0.1, 0 and 0.5%, which may explain part of it.
+  The p50 of a recent header rose by 1 ms, and by 1 to 2 in a page. The median node had 78 to 79 MB, against 76.
+- The p99 of all requests was 4,358, 4,288 and 4,313 ms, against 4,356, 4,268 and 4,294. A whole run took 4,818 to 5,044 s of CPU, against 5,254 to 5,719.
+
+## 23520069
+
+One run each on 32 cores that ran nothing else, with `--dir /dev/shm/r`. No answer was wrong, and P1, P2, P4 and P5 held. Each run missed at least one target.
+
+`scenario production` ran with its default link, which has envelopes. No fetch failed. Steal was 1.5% over the whole run.
+
+| Requests per fetch | Upload per byte | CPU ms, nodes + clients; steal | Recent header, `wifi`: p50; p99 | Payload p99 over its floor's: native; all clients | First header: requests; p99 | Largest node; volunteer, MB | Missed targets |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 9.2 | **1.65** | **19.2 + 19.2**; 0.1% | 50; 285 | **1.44**, 1.10, 1.16; **2.43, 1.33**, 1.24 | **8.6**; 927 | **104; 104** | 6 |
+
+**On `wifi`, this run is worse than all three of fdce254b,** and within the range of c065c980: a payload's p99 was 835 ms, against 661 to 766, and 1,776 in a page, against 1,100 to 1,263.
+The p50 of a first header before the fault was 244 ms, against 223 to 226. The commit and the link both differ, and wallets now [ask only three seeds](seed-load.md). One run does not separate these from the variation between runs.
+
+`peak --nodes 400 --blocks 1500 --churn 20% --duration 40s` had no failure in 29,735 requests, and P3 held. Its p50 was 91 ms and its p99 321. CPU per fetch was **9.7 ms,** 6.7 of them in nodes, with 0.1% steal.
+That is above the single runs of eae8d7a5 and 1eac9101, and within the range of 16b8721d. These runs did not alternate.
+
+`recovery --nodes 400 --trigger delay-30,pause,load` **failed,** with 0.1% steal.
+
+| Trigger | p99 before; during; after | Failed during; after | Recovery, s | Worst requests per fetch over the usual 7.2 (limit 3) |
+| --- | --- | --- | --- | --- |
+| `delay-30` | 331; 532; 331 | 0; 0 | 0 | 1.47 |
+| `pause` | 331; infinite; 325 | 4,371; 0 | 2 | **3.08** |
+| `load` | 325; infinite; 344 | 4,018; 0 | 5 | 2.14 |
+
+- **F530 remains on 400 nodes.** The worst requests per fetch fell from about 25.6 at 16b8721d to 22.2, but the usual ones also fell, from 7.9.
+- More fetches failed during both triggers than the 3,600 and 3,103 of 16b8721d. The run had 8,470 failures in 222,278 requests, so 81 were outside the table's periods. Neither was traced.

@@ -102,6 +102,30 @@ With 30% down, the machine was 25 to 27% in user mode, 14% in the system and 59 
 - **Upload** fell from 1.67-1.72 to 1.59-1.64 bytes per verified byte. HTTPS still accounts for 0.16, and fills for 0.03 to 0.04.
 - **CPU** of nodes fell from 20.7-22.9 to 18.8-20.1 ms per fetch. Clients took 22.3 to 23.7, against 22.1 to 23.0, and are now the larger part. The ranges of the sums overlap.
 
+## fdce254b in `scenario production`
+
+The method is the same, with `--link field`, which has no envelopes. [The record](regression.md#fdce254b-against-c065c980) has the three runs and those of c065c980 between them.
+
+| Fetch | All up: p50; p99 | 30% down: p50; p99 | Limit, 30% down | The slowest 1% with 30% down: lookup + transfer + hold, of a floor | Why |
+| --- | --- | --- | --- | --- | --- |
+| Recent header, native, `wifi` | 50-51; 279-281 | 51; 284-285 | 40; 40 | 132-176 + 0 + 148-165, of 40 | They wait for a quorum. 81 to 94% are new clients |
+| The same, `cellular` | 95-96; 355-364 | 95-96; 381-383 | 81; 81 | Not recorded | |
+| Recent header, page, `wifi` | 51-52; 729-731 | 53-54; 728-729 | 70; 150 | Not recorded | |
+| Old header, native, `wifi` | 100-111; 277-316 | 101-103; 362-473 | 80; 270 | Not recorded | |
+| Payload, native, `wifi` | 232-238; 566-598 | 240-244; 661-766 | 186; 578-581 | 250-386 + 357-525 + 0, of 184-246 | 38 to 57% are new clients, and a holder refused 19 to 48% |
+| The same, `cellular` | 713-728; 1,727-1,885 | 690-698; 1,741-1,791 | 642-650; 1,597 | 396-427 + 971-1,138 + 0, of 709-832 | 50 to 67% are new clients, and up to 17% stalled |
+| The same, `weak` | 2,869-2,904; 8,523-9,156 | 2,839-2,874; 8,154-8,376 | 2,552-2,600; 7,327-7,810 | 607-832 + 3,657-5,290 + 0, of 2,977-4,040 | The downlink |
+| Payload, page, `wifi` | 327-339; 992-1,276 | 350-364; 1,100-1,263 | 210; 594-633 | 740-958 + 1,023-1,159 + 12-47, of 455-539 | 60 to 70% are new pages, and 70 to 90% used HTTPS |
+| The same, `cellular` | 698-721; 1,987-2,075 | 735-782; 2,302-2,394 | 621-630; 1,674-1,687 | Not recorded | |
+
+With 30% down, the machine was 23 to 27% in user mode, 11 to 12% in the system and 59 to 63% idle, with no I/O wait and 0.3 to 5.2% steal. The comparisons are with c065c980.
+
+- **Latency.** The p99 of a native payload fell from 768-840 on `wifi` and from 1,880-1,892 on `cellular`. That of a page on `wifi` was 1,191-1,626, which overlaps. Recent headers remain at 7 times their limit.
+- **CPU** of clients fell from 23.2-25.0 to 18.2-19.7 ms per fetch. That includes gains of the lab's link emulator, which are not the product's. Nodes took 20.2 to 20.9, against 20.0 to 21.6.
+- **Upload** was 1.60 to 1.67 bytes per verified byte, against 1.59 to 1.65. HTTPS still accounts for 0.16.
+- **Memory** of the largest node fell from 201-221 to 96-98 MB.
+- **[One later run](regression.md#23520069), of 23520069 with envelopes, did not repeat the gain on `wifi`:** the p99 of a payload was 835, and 1,776 in a page. Its largest node had 104 MB.
+
 ## 20,000 nodes
 
 The method is that of the first section, with [these changes](scale.md#with-leases-and-slots): 120 of the 160 machines run the clients, the load lasts 160 s with the fault at 50 s, and the rows cover every request that was sent.
