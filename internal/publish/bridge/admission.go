@@ -70,10 +70,10 @@ func (a *admission) isByteLimitReached(level priority) bool {
 	return float64(a.byteCounts[priorityLive]+a.byteCounts[priorityBackfill]) >= inFlightFactor*a.deliveredBytes
 }
 
-// estimateDrainTime returns how long the bytes in flight take at the latest throughput, and at most maxTransferAge.
-func (a *admission) estimateDrainTime() time.Duration {
-	byteCount := float64(a.byteCounts[priorityLive] + a.byteCounts[priorityBackfill])
-	return time.Duration(min(byteCount/max(a.deliveredBytes, 1)*float64(throughputPeriod), float64(maxTransferAge)))
+// estimateDrainTime returns how long byteCount bytes take at the latest throughput, and at most maxTransferAge.
+func (a *admission) estimateDrainTime(byteCount int) time.Duration {
+	periodCount := float64(byteCount) / max(a.deliveredBytes, 1)
+	return time.Duration(min(periodCount*float64(throughputPeriod), float64(maxTransferAge)))
 }
 
 func (a *admission) addTransfer(started *transfer) {

@@ -126,10 +126,19 @@ func (a *copyAttempt) selectQueue(now time.Time) (level priority, isDue bool) {
 
 // replaceLateForwarders needs no evidence against a peer, because its replacement is an owner and adds no copy.
 // It does cost an upload, so the delay includes the time that the bridge's own uplink needs for the bytes in flight.
+// An overtaken transfer waits for its peer and not for that uplink, so it neither adds to that time nor gets it.
 func (s *scheduler) replaceLateForwarders(now time.Time) {
-	delay := s.hedging.computeDelay() + drainTimeFactor*s.admission.estimateDrainTime()
+	delay := s.hedging.computeDelay()
+	progressingByteCount := 0
+	isStuck := func(active *transfer) bool { return now.Sub(active.startTime) >= delay && active.isOvertaken(now) }
 	for active := range s.transfers {
-		if active.priority != priorityBackfill || now.Sub(active.startTime) < delay {
+		if (active.priority == priorityLive || active.priority == priorityBackfill) && !isStuck(active) {
+			progressingByteCount += active.byteCount
+		}
+	}
+	lateAge := delay + drainTimeFactor*s.admission.estimateDrainTime(progressingByteCount)
+	for active := range s.transfers {
+		if active.priority != priorityBackfill || now.Sub(active.startTime) < lateAge && !isStuck(active) {
 			continue
 		}
 		for _, attempt := range slices.Concat(active.copies, active.peer.queues[priorityBackfill].copies) {

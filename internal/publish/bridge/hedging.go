@@ -56,10 +56,16 @@ func (h *hedging) selectOverdue(transfers map[*transfer]struct{}, now time.Time)
 		if active.isStalled || active.isDiscarded || active.forwarder != nil || age < delay {
 			continue
 		}
-		isConfirmedElsewhere := func(carried *task) bool { return carried.isConfirmed() && now.Sub(carried.confirmedTime) >= age/2 }
-		if age >= maxTransferAge || now.Sub(h.lastMeshStallTime) >= minHedgeDelay && active.containsTask(isConfirmedElsewhere) {
+		if age >= maxTransferAge || now.Sub(h.lastMeshStallTime) >= minHedgeDelay && active.isOvertaken(now) {
 			overdue = append(overdue, active)
 		}
 	}
 	return overdue
+}
+
+// isOvertaken reports whether the transfer has lasted twice as long as another owner needed for one of its records.
+func (t *transfer) isOvertaken(now time.Time) bool {
+	return t.containsTask(func(carried *task) bool {
+		return carried.isConfirmed() && now.Sub(carried.confirmedTime) >= now.Sub(t.startTime)/2
+	})
 }
