@@ -1,11 +1,11 @@
-# F646: the last records of a range wait a minute for paused forwarders
+# F646: the last records of a range waited a minute for paused forwarders
 
 **Symptom.** `TestFaultyOwnersAreReplaced/forwarding/paused` usually takes 12 to 27 s of virtual time, against a limit of 30. Under the race detector, which changes the order of goroutines, 7 of 67 runs took 64 to 66 s. Without it, none of 1,204 runs exceeded the limit.
 
 **Cause.** `replaceLateForwarders` waits for twice the time that the bytes in flight need at the latest throughput. At the end of a range those bytes all wait for paused peers, and the throughput has decayed, so the estimate reaches its limit of a minute.
 A record whose forwarders are all paused then has no confirmation. `selectOverdue` takes that for a stall of the whole mesh, and replaces no other transfer before `maxTransferAge`.
 
-**Not fixed.** Two changes were tried, on this test only. A transfer is overtaken if it has lasted twice as long as another owner needed for one of its records.
+**Fix.** Two changes were tried on this test, and the second was kept. A transfer is overtaken if it has lasted twice as long as another owner needed for one of its records.
 
 | Change | Runs under the race detector | Over 30 s | Worst, s |
 | --- | --- | --- | --- |
