@@ -53,4 +53,4 @@ By reading only:
 ## A limit that remains
 
 A new bridge knows only the network file's size. If the mesh has grown by a fifth or more since, both sides of an even split reach 60% of it, and the nodes' flags end after 15 minutes.
-By reading, both sides then save: each looks like a mesh that has healed. F236 in the README includes this.
+By reading, both sides then save: each looks like a mesh that has healed. F236 in the known issues includes this.

@@ -19,7 +19,7 @@ func ExpectFailure(t testing.TB, issueID string, assert func(t testing.TB)) {
 		t.Logf("known issue %s: %s", issueID, strings.Join(failures, "; "))
 		return
 	}
-	t.Errorf("known issue %s did not show: if it is fixed, remove ExpectFailure and its entry in README.md", issueID)
+	t.Errorf("known issue %s did not show: if it is fixed, remove ExpectFailure and its entry in docs/known-issues.md", issueID)
 }
 
 // collectFailures runs assert on a goroutine of its own, which FailNow may end.

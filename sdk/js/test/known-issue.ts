@@ -11,5 +11,5 @@ export async function expectFailure(issueId: string, assertion: () => unknown): 
     if (error instanceof assert.AssertionError) return;
     throw error;
   }
-  throw new Error(`known issue ${issueId} did not show: if it is fixed, remove expectFailure and its entry in README.md`);
+  throw new Error(`known issue ${issueId} did not show: if it is fixed, remove expectFailure and its entry in docs/known-issues.md`);
 }
