@@ -17,6 +17,7 @@ import (
 func (n *node) newRegistry() *prometheus.Registry {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), n.penalties.rejections, newRequestCollector(&n.counters))
+	registry.MustRegister(n.server.Metrics.PayloadReads, n.server.Metrics.CacheFills)
 	factory := promauto.With(registry)
 	addCounter := func(name, help string, read func() uint64) {
 		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })

@@ -35,10 +35,13 @@ type Cost struct {
 	// Rates holds the increase of each counter per live node and second.
 	Rates     map[string]float64 `json:"rates"`
 	NodeCount float64            `json:"node_count"`
+	// ReadCounts holds the increase of each series that isReadSeries accepts, per 1,000 live nodes and Interval.
+	ReadCounts map[string]float64 `json:"read_counts"`
 }
 
 func (m *merger) computeCost(window Window) Cost {
 	cost := Cost{Window: window, Cores: map[string]float64{}, Rates: map[string]float64{}}
+	cost.ReadCounts = map[string]float64{}
 	var sum Sample
 	var traffic Traffic
 	hostCount := 0.0
@@ -59,6 +62,8 @@ func (m *merger) computeCost(window Window) Cost {
 	for key, increase := range sum.Metrics {
 		if isSampledCounter(key) && key != scrape.CPUSeconds {
 			cost.Rates[strings.TrimPrefix(key, "nuvola_")] = increase / sum.NodeSeconds
+		} else if isReadSeries(key) {
+			cost.ReadCounts[strings.TrimPrefix(key, "nuvola_")] = 1000 * Interval.Seconds() * increase / sum.NodeSeconds
 		}
 	}
 	cost.NodeCount = sum.NodeSeconds / seconds
@@ -70,7 +75,7 @@ func (m *merger) computeCost(window Window) Cost {
 	return cost
 }
 
-// writeCosts writes two tables with a column for each of costs.
+// writeCosts writes tables with a column for each of costs.
 func writeCosts(table io.Writer, costs []Cost) {
 	writeRow := func(name, format string, getValue func(Cost) any) {
 		fmt.Fprint(table, name)
@@ -100,6 +105,9 @@ func writeCosts(table io.Writer, costs []Cost) {
 		if totalRates[key] >= minPrintedRate*float64(len(costs)) {
 			writeRow(key, "%.2f", func(c Cost) any { return c.Rates[key] })
 		}
+	}
+	if costs[0].FetchesPerS > 0 {
+		writeReads(table, costs)
 	}
 }
 

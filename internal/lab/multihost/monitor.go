@@ -75,10 +75,11 @@ func subtractReadings(current, previous reading) Sample {
 	for key, value := range current.values {
 		if slices.Contains(sampledGauges, key) {
 			sample.Metrics[key] = value
-		} else if isSampledCounter(key) && value > previous.values[key] {
+		} else if (isSampledCounter(key) || isReadSeries(key)) && value > previous.values[key] {
 			sample.Metrics[key] = value - previous.values[key]
 		}
 	}
+	addLoadSeries(sample.Metrics)
 	sample.MaxResidentBytes = sample.Metrics[scrape.ResidentBytes]
 	sample.MaxSentBytesPerS = sample.Metrics[metricSentBytes] / sample.NodeSeconds
 	return sample

@@ -128,3 +128,15 @@ func TestCostsCoverTheTimeUntilMostHostsHaveFinished(t *testing.T) {
 		t.Errorf("the report lacks the finish times:\n%s", text)
 	}
 }
+
+func TestSamplesGroupNodesByTheirPayloadReads(t *testing.T) {
+	const admitted, refused = metricPayloadReads + "/tip/slot/hash/admitted", metricPayloadReads + "/tip/slot/hash/refused_queue"
+	previous := reading{time.Unix(100, 0), map[string]float64{admitted: 10, metricPayloadReads: 10}}
+	current := reading{time.Unix(110, 0), map[string]float64{admitted: 14, refused: 3, metricPayloadReads: 17}}
+	expected := map[string]float64{
+		admitted: 4, refused: 3, metricLoad + "/0004+/nodes": 1, metricLoad + "/0004+/reads": 7, metricLoad + "/0004+/refusals": 3,
+	}
+	if actual := subtractReadings(current, previous).Metrics; !maps.Equal(actual, expected) {
+		t.Errorf("metrics are %v, expected %v", actual, expected)
+	}
+}

@@ -89,13 +89,16 @@ func NewFiller(ctx context.Context, capacity int, network Network, hasSpareCapac
 }
 
 // AcceptInvitation starts a fill, unless the block's is running, or the node's budget or that of the sender's host is
-// spent.
-func (f *Filler) AcceptInvitation(invitation Invitation, now time.Time) {
+// spent. It reports whether it has.
+func (f *Filler) AcceptInvitation(invitation Invitation, now time.Time) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if host := wire.GetSenderKey(invitation.Sender); f.isHostDue(host, now) && f.startFill(invitation, now) {
-		f.acceptTimes.Add(host, now)
+	host := wire.GetSenderKey(invitation.Sender)
+	if !f.isHostDue(host, now) || !f.startFill(invitation, now) {
+		return false
 	}
+	f.acceptTimes.Add(host, now)
+	return true
 }
 
 // isHostDue reports whether host may start another fill. It requires f.mutex.

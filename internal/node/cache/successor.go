@@ -19,15 +19,15 @@ const (
 
 // ScheduleSuccessor fetches the block hash before its crowd arrives. The wallet at reader, whose address must be
 // validated, reads the cached block before it. That counts as an invitation of its host. selectSeeds returns the peers
-// to ask first.
+// to ask first. It reports whether it has scheduled the fill.
 func (f *Filler) ScheduleSuccessor(
 	hash ledger.Hash, reader netip.AddrPort, selectSeeds func() []wire.Contact, now time.Time,
-) {
+) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	host := wire.GetSenderKey(reader)
 	if hash == f.successorHash || !f.isHostDue(host, now) {
-		return
+		return false
 	}
 	f.successorHash = hash
 	f.acceptTimes.Add(host, now)
@@ -40,4 +40,5 @@ func (f *Filler) ScheduleSuccessor(
 		defer f.mutex.Unlock()
 		f.startFill(invitation, time.Now())
 	}()
+	return true
 }

@@ -36,7 +36,8 @@ type Server struct {
 	// IsCaughtUp, if set, reports whether the node knows the signer rotations of its peers.
 	IsCaughtUp func() bool
 	// IsSeed is true if the network file lists the node as a seed.
-	IsSeed bool
+	IsSeed  bool
+	Metrics Metrics
 
 	index   *statesync.Slice
 	archive *replication.Archive
@@ -59,7 +60,7 @@ func NewServer(archive *replication.Archive, index *statesync.Slice, table *rout
 	return &Server{
 		archive: archive, index: index, table: table, uplink: sender, filler: filler, recent: recent, isReconciled: isReconciled,
 		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
-		itemCache: cache.New(itemCacheSize), bucketCache: cache.New(bucketCacheSize),
+		itemCache: cache.New(itemCacheSize), bucketCache: cache.New(bucketCacheSize), Metrics: newMetrics(),
 	}
 }
 
@@ -218,6 +219,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
 	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
+	s.countRead(request, found, requested, isAdmitted)
 	reply.UplinkRate = s.uplink.GetPayloadRate()
 	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())
 	return isAdmitted

@@ -31,7 +31,9 @@ func (s *Server) observeRequest(from requester, request *wire.Get, found resolut
 	}
 	isInvitation := request.Purpose == wire.PurposeInteractive && request.CacheKey != nil && request.Hash != nil
 	if isInvitation && !s.archive.CanServe(found.id) && s.findCopy(found.id) == nil {
-		s.filler.AcceptInvitation(cache.Invitation{Hash: *request.Hash, Sender: from.address, Seeds: seeds}, time.Now())
+		if s.filler.AcceptInvitation(cache.Invitation{Hash: *request.Hash, Sender: from.address, Seeds: seeds}, time.Now()) {
+			s.Metrics.CacheFills.WithLabelValues(classifyAge(s.archive.GetState(), found), "invitation").Inc()
+		}
 	}
 }
 
@@ -48,7 +50,9 @@ func (s *Server) followCrowd(reader netip.AddrPort, readNumber uint64) {
 		return
 	}
 	selectSeeds := func() []wire.Contact { return s.selectSlotPeers(number, slotSeedCount) }
-	s.filler.ScheduleSuccessor(hash, reader, selectSeeds, time.Now())
+	if s.filler.ScheduleSuccessor(hash, reader, selectSeeds, time.Now()) {
+		s.Metrics.CacheFills.WithLabelValues("tip", "successor").Inc()
+	}
 }
 
 // waitForFill reports whether a fill of the record id that had nothing to offer has advanced.
