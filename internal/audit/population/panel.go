@@ -247,9 +247,6 @@ func (p Poll) extrapolateCount(weight float64) int {
 	return placement.TruncateWeight(float64(p.ListedCount) * weight / float64(max(len(p.members), 1)))
 }
 
-// CountAnswers returns the number of members that have answered. Surplus keys are not members.
-func (p Poll) CountAnswers() int { return len(p.answers) }
-
 // CountReached estimates the number of nodes that the observer reaches.
 func (p Poll) CountReached() int {
 	return p.extrapolateCount(float64(len(p.answers)) + p.weightCorrection)

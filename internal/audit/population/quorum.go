@@ -112,14 +112,6 @@ func (p Poll) IsLossReported() bool {
 
 func hasBeenCutOff(status *wire.Status) bool { return isMinority(status) || status.CutOffUptime > 0 }
 
-// HasStayedConnected reports whether most answers are from nodes that have run, and have not been cut off, for
-// the latest duration. Those have then followed the mesh through any change of its size.
-func (p Poll) HasStayedConnected(duration time.Duration) bool {
-	return p.isMajority(func(status *wire.Status) bool {
-		return !isMinority(status) && getConnectedTime(status) > duration
-	})
-}
-
 // getConnectedTime returns the time since the node's start or the end of its latest cut-off.
 func getConnectedTime(status *wire.Status) time.Duration {
 	return time.Duration(int64(status.Uptime)-int64(status.CutOffUptime)) * time.Second

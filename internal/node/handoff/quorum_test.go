@@ -133,11 +133,10 @@ func TestLongPartitionEndsCutOffAndLeavesSavedCopies(t *testing.T) {
 		time.Sleep(30 * time.Second)
 		mesh.PartitionNodes(nodes[:minoritySize])
 		time.Sleep(placement.PartitionWindow + 5*time.Minute)
-		// A restarted bridge adopts the reported count, so that must follow a mesh that has shrunk.
+		// A starting bridge waits for the reported count, so that must follow a mesh that has shrunk.
 		testmesh.RequireEqual(t, "KnownNodeCount", nodes[0].FetchStatus().KnownNodeCount, minoritySize)
 		poll := pollNodes(t, mesh, nodes[:minoritySize])
 		testmesh.RequireEqual(t, "IsLossReported", poll.IsLossReported(), true)
-		testmesh.RequireEqual(t, "HasStayedConnected", poll.HasStayedConnected(placement.PartitionWindow), false)
 		testmesh.RequireEqual(t, "ReachesSize", poll.ReachesSize(network.MeshSize{NodeCount: meshSize}), false)
 		crashNode(t, nodes[1])
 		nodes[1].Start()
@@ -151,7 +150,6 @@ func TestGradualShrinkIsNoLoss(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, _ := mesh.StartHolders(meshSize, 5, 100)
 		time.Sleep(30 * time.Second)
-		startTime := time.Now()
 		for _, remainingCount := range []int{15, minoritySize} {
 			for _, lost := range nodes[remainingCount:] {
 				lost.Stop()
@@ -167,7 +165,6 @@ func TestGradualShrinkIsNoLoss(t *testing.T) {
 		requireQuorum(t, mesh, nodes)
 		poll := pollNodes(t, mesh, nodes)
 		testmesh.RequireEqual(t, "IsLossReported", poll.IsLossReported(), false)
-		testmesh.RequireEqual(t, "HasStayedConnected", poll.HasStayedConnected(time.Since(startTime)), true)
 	})
 }
 
@@ -243,13 +240,11 @@ func TestDrainedNodesLeaveMeshSize(t *testing.T) {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			nodes, _ := mesh.StartHolders(oldCount+minoritySize, 5, 100)
 			time.Sleep(30 * time.Second)
-			startTime := time.Now()
 			for batch := range slices.Chunk(nodes[:oldCount], batchSize) {
 				testmesh.RequireNoError(t, drainNodes(t, batch, 0))
 			}
 			time.Sleep(placement.PartitionWindow + 5*time.Minute)
-			isConnected := pollNodes(t, mesh, nodes[oldCount:]).HasStayedConnected(time.Since(startTime))
-			testmesh.RequireEqual(t, "HasStayedConnected", isConnected, true)
+			testmesh.RequireEqual(t, "IsLossReported", pollNodes(t, mesh, nodes[oldCount:]).IsLossReported(), false)
 			requireQuorum(t, mesh, nodes[oldCount:])
 			testmesh.RequireNoError(t, drainNodes(t, nodes[oldCount:][:1], 0))
 		})

@@ -353,18 +353,18 @@ func TestHalfOfEachSubnetIsNoQuorum(t *testing.T) {
 	})
 }
 
-func TestBridgeContinuesAfterDrainsThatItDidNotSee(t *testing.T) {
+// Dishonest nodes on the smaller side of a partition can give the same answers as the nodes that remain after drains.
+func TestDrainsThatTheBridgeDidNotSeeNeedTheOperator(t *testing.T) {
 	const downtime = 600
 	type testCase struct {
 		uptime, cutOffUptime, knownNodeCount uint32
-		isSaved                              bool
 	}
 	runCases(t, map[string]testCase{
-		"drains":                     {2 * downtime, 0, 20, true},
-		"drains after an old outage": {3 * downtime, downtime, 20, true},
-		"new partition":              {2 * downtime, 0, 40, false},
-		"long partition":             {2 * downtime, 2*downtime - 1, 20, false},
-		"nodes that have restarted":  {downtime / 2, 0, 20, false},
+		"drains":                     {2 * downtime, 0, 20},
+		"drains after an old outage": {3 * downtime, downtime, 20},
+		"new partition":              {2 * downtime, 0, 40},
+		"long partition":             {2 * downtime, 2*downtime - 1, 20},
+		"nodes that have restarted":  {downtime / 2, 0, 20},
 	}, func(t *testing.T, test testCase) {
 		f := newFixture(t, 40, synthetic.Config{BlockCount: 10})
 		f.config.DataDirectory = t.TempDir()
@@ -378,9 +378,12 @@ func TestBridgeContinuesAfterDrainsThatItDidNotSee(t *testing.T) {
 		})
 		f.updateListing()
 		_, waitForResult := f.startBridge(placement.PartitionWindow + 2*time.Minute)
-		if err := waitForResult(); (err == nil) != test.isSaved {
-			t.Errorf("the bridge ended with error %v, expected it to save the range: %t", err, test.isSaved)
+		if waitForResult() == nil {
+			t.Fatal("the bridge saved the range on half of the nodes that it knew")
 		}
+		f.requireSentBlocks(0, 10)
+		f.config.ExpectedNodeCount = 20
+		f.publishRange(time.Minute)
 	})
 }
 

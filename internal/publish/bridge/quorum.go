@@ -14,9 +14,9 @@ import (
 // mesh, so at most one side of a partition resumes.
 const maxMinorityPercent = 50
 
-// minShrinkAnswerCount answers must show that the mesh has shrunk. Fewer nodes cannot save a block, and one or two
-// dishonest ones would decide their median.
-const minShrinkAnswerCount = network.SavedCopies
+// The nodes' reports never lower the known size, and raise it to at most maxReportFactor times the reached count.
+// That denies the poll a quorum, and only a third of the mesh can stop the bridge for good with false reports.
+const maxReportFactor = 3
 
 // quorumRule judges polls.
 type quorumRule struct {
@@ -44,11 +44,12 @@ type meshSize struct {
 	keyCount int
 	// validTime is when knownCount was last the size of the mesh, or zero if the bridge has not seen that itself.
 	validTime time.Time
-	// fileSize is that of the network file. It binds a starting bridge unless the nodes show that knownCount is current.
+	// fileSize is that of the network file. It binds a starting bridge unless validTime is recent.
 	fileSize network.MeshSize
 	// firstPollTime is when a node first answered.
 	firstPollTime time.Time
-	// reportedCount is the largest size that the nodes have reported, until peak is set. In a partition they forget it.
+	// reportedCount is the largest size that the nodes have reported, until knownCount includes it. In a partition
+	// they forget it.
 	reportedCount int
 	// isDraining has the nodes whose latest answer showed a drain, and that knownCount still includes.
 	isDraining map[wire.Contact]bool
@@ -106,8 +107,8 @@ func (s *meshSize) mayStartInMinority(poll population.Poll, now time.Time) bool 
 		return false
 	}
 	// While the bridge was stopped, the mesh may have grown to the file's size and then split.
-	downtime, expectedCount := now.Sub(s.validTime), 0
-	if downtime > placement.PartitionWindow && !poll.HasStayedConnected(downtime) {
+	expectedCount := 0
+	if now.Sub(s.validTime) > placement.PartitionWindow {
 		expectedCount = s.fileSize.NodeCount
 	}
 	if !placement.HasQuorum(poll.CountReached(), expectedCount) {
@@ -134,19 +135,6 @@ func (s *meshSize) needsNewcomers(poll population.Poll, expectedCount int, now t
 	return earlierCount < poll.CountReached() && earlierCount*100 <= expectedCount*maxMinorityPercent
 }
 
-// followNodes adopts the nodes' smaller size if they have not been cut off since the bridge last had a quorum.
-// The mesh has then shrunk in steps that the bridge would have followed, had it seen them.
-func (s *meshSize) followNodes(poll population.Poll, now time.Time) {
-	if poll.CountAnswers() < minShrinkAnswerCount {
-		return
-	}
-	reportedCount := poll.GetReportedSize()
-	isShrunk := reportedCount > 0 && reportedCount < s.knownCount && !placement.HasQuorum(poll.CountReached(), s.knownCount)
-	if isShrunk && poll.HasQuorum(reportedCount) && !s.validTime.IsZero() && poll.HasStayedConnected(now.Sub(s.validTime)) {
-		s.resetPeak(reportedCount, now)
-	}
-}
-
 func (s *meshSize) resetPeak(knownCount int, now time.Time) {
 	s.knownCount = knownCount
 	s.peak = &placement.PeakCount{Window: placement.PartitionWindow}
@@ -170,8 +158,10 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 	} else {
 		s.knowsMembers = false
 	}
+	if !s.knowsMembers && !isOverridden {
+		s.reportedCount = max(s.reportedCount, min(poll.GetReportedSize(), maxReportFactor*reachedCount))
+	}
 	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
-		s.reportedCount = max(s.reportedCount, poll.GetReportedSize())
 		knownCount := cmp.Or(max(s.knownCount, s.fileSize.NodeCount), reachedCount)
 		return quorumRule{knownCount: knownCount, isSizeUnknown: true}
 	}
@@ -184,12 +174,14 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		}
 		s.earlierSize = cmp.Or(s.knownCount, s.fileSize.NodeCount)
 		if !isOverridden {
-			s.knownCount = max(s.knownCount, s.reportedCount, poll.EstimateMeshSize())
+			s.knownCount = max(s.knownCount, poll.ListedCount)
 		}
-		s.reportedCount = 0
 		s.resetPeak(s.knownCount, now)
 	}
-	s.followNodes(poll, now)
+	if s.reportedCount > s.knownCount {
+		s.resetPeak(s.reportedCount, now)
+	}
+	s.reportedCount = 0
 	if !s.knowsMembers && s.overrideEnd.IsZero() && s.needsNewcomers(poll, min(s.earlierSize, s.knownCount), now) {
 		return quorumRule{knownCount: s.knownCount, isSizeUnknown: true}
 	}

@@ -29,7 +29,7 @@ func TestStartingBridgeSavesOnlyOnTheLargerSide(t *testing.T) {
 		"churn after an old loss":             {100, time.Minute, 45, longAgoCutOff, true},
 		"smaller side that has restarted":     {300, noStoredSize, 0, wire.Status{}, false},
 		"the same with an old disk":           {300, time.Hour, 0, wire.Status{}, false},
-		"shrunk mesh that has stayed up":      {300, time.Hour, 100, longAgoCutOff, true},
+		"shrunk mesh that has stayed up":      {300, time.Hour, 100, longAgoCutOff, false},
 		"shrunk mesh that has just restarted": {300, time.Minute, 0, wire.Status{}, true},
 		"old disk in a healed mesh":           {100, time.Hour, 100, justCutOff, true},
 	}, func(t *testing.T, test testCase) {
@@ -185,39 +185,6 @@ func TestWaitingBridgeKeepsTheSizeThatTheNodesReported(t *testing.T) {
 		assertCutOff(t, b, 0)
 
 		updateNodes(200, func(int) wire.Status { return wire.Status{Uptime: 9 * hour, KnownNodeCount: 200} })
-		f.followSource(2 * time.Minute)
-		assertAllSaved(t, b)
-	})
-}
-
-// Only dishonest nodes answer for 30 s. The bridge then reaches 40 of 100 nodes, which have forgotten the others.
-func TestFewAnswersDoNotShrinkTheKnownSize(t *testing.T) {
-	runCases(t, map[string]int{"1 liar": 1, "7 liars": 7}, func(t *testing.T, liarCount int) {
-		const uptime, sideCount = 9 * 3600, 40
-		f := newFixture(t, 100, synthetic.Config{BlockCount: 10, BlockInterval: 10 * time.Second})
-		f.config.DataDirectory = t.TempDir()
-		f.config.Network.ExpectedSize.NodeCount = 100
-		setSide := func(reachableCount int, cutOffUptime uint32) {
-			f.updateNodes(func(rank int, node *fakeNode) {
-				node.isUnreachable = rank*37%len(f.nodes) >= reachableCount
-				node.status.Uptime = uptime
-				node.status.CutOffUptime = cutOffUptime
-				node.status.KnownNodeCount = uint32(reachableCount)
-			})
-			f.updateListing()
-		}
-		setSide(100, 0)
-		f.publishRange(time.Minute)
-		setSide(liarCount, 0)
-		f.config.Last = units.NoLastBlock
-		b, _ := f.startBridge(time.Hour)
-		time.Sleep(30 * time.Second)
-		savedCount := b.getStatus().SavedCount
-		setSide(sideCount, uptime)
-		f.followSource(2 * time.Minute)
-		assertCutOff(t, b, savedCount)
-
-		setSide(100, uptime)
 		f.followSource(2 * time.Minute)
 		assertAllSaved(t, b)
 	})
