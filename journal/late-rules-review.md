@@ -52,6 +52,7 @@ F690 is older than F681: `followNodes` took the median of any number of answers.
 A mesh that shrinks below 8 weighted nodes while its bridge is stopped now needs `--expected-nodes`. By reading, 5 dishonest answers of 8 still suffice (F691).
 
 F692 does not end by itself, because the nodes' uptime never covers the time since the size was valid. By reading, any first poll that ended the wait could cause it before. F681 extends that to each poll during the wait.
+Both have [since been fixed](starting-in-a-partition.md#what-the-nodes-reports-may-decide).
 
 **Tested: the lookup alone.** A seed that answers for its checkpoint and then for the piece is one witness. A newer checkpoint in a checkpoint-only answer replaces the view, and prevents "not yet available".
 

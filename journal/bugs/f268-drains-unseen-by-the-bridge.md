@@ -10,4 +10,4 @@
 
 **Test.** `TestBridgeContinuesAfterDrainsThatItDidNotSee`, an expected failure.
 
-**Since then.** A bridge now follows nodes that have stayed connected since its last quorum. See [mass-failures.md](../mass-failures.md).
+**Since then.** A bridge then followed nodes that have stayed connected since its last quorum. See [mass-failures.md](../mass-failures.md). Dishonest nodes could use that rule, so it was [removed again](../starting-in-a-partition.md#what-the-nodes-reports-may-decide).
