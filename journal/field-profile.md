@@ -59,7 +59,7 @@ One run each of `scenario download` and `scenario sharing`, on a busy host:
 
 ## Where the CPU goes
 
-The results of 93898d7 are in [performance](../docs/performance.md). No run on one host at the full 1.5 fetches/s per node has succeeded with 25 nodes per core.
+The results of 93898d7 are in [the figures of protocol 2](protocol-2-figures.md#phones-and-browsers). No run on one host at the full 1.5 fetches/s per node has succeeded with 25 nodes per core.
 
 Profiles of 200 nodes at 600 fetches/s, on a busy host, were flat. The replay took 14.6 ms per fetch: system calls 17%, TLS handshakes 15%, the native fetch 13% and
 collection 11%. The nodes took 10.3 ms: system calls 25%, serving a Get 17%, the scheduler 16% and QUIC 6%. These shares overlap. A larger reserved heap and raw

@@ -20,7 +20,7 @@ a random region, and each holder is down with probability 0.3.
 
 The first guess was 3 or 4. Neither leaves room for churn or for full nodes, so k is 5. For limited caps, the calculation keeps each copy with the probability
 that it fits a uniformly drawn cap. It ignores churn, and that a scope ends with the neighborhood: about 3% of the neighborhoods of 50,000 nodes have fewer than 5 nodes of the smallest region.
-[Performance](../docs/performance.md#near-copies) has the runs on real processes.
+[The figures of protocol 2](protocol-2-figures.md#near-copies) have the runs on real processes.
 
 ## Decisions
 

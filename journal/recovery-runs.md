@@ -1,7 +1,7 @@
 # Measuring recovery
 
 A brief fault could leave the mesh failing for good, and no scenario showed it: each had one fault, on a host with CPU to spare. This file has the design of
-`scenario recovery`, and every run before those in [the manual](../docs/performance.md#recovery).
+`scenario recovery`, and every run before those in [the figures of protocol 2](protocol-2-figures.md#recovery).
 
 ## The instrument
 

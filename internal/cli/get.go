@@ -22,9 +22,9 @@ names of Ethereum's JSON-RPC API. "block" prints the header's and the body's fie
 and "receipts".
 
 "transaction" and "receipt" print one of those. A HASH alone is looked up in the
-network's transaction index, which covers the newest 512 blocks. Any other transaction
-needs its position: --block and --index, or --hint-url. With a HASH, the position is
-only a hint, and the result is verified to have that hash.
+network's transaction index, which covers every block from its from_block on. Any other
+transaction needs its position: --block and --index, or --hint-url. With a HASH, the
+position is only a hint, and the result is verified to have that hash.
 
 A block that a reorganization can still replace has the field "finalized": false.
 The exit code is 3 if the block is not yet available, and 4 if no verified reply
