@@ -41,6 +41,6 @@ The two that count offers stay direct. They measure batching, and forwarding nee
 
 ## Open
 
-- **F636.** With a block of an unknown fork, a shared range fails only after about an hour, where a single bridge needs 30 s. The check for "only such blocks remain" uses the bridge's own count. From reading.
+- **F636.** With a block of an unknown fork, a shared range fails only after about an hour, where a single bridge needs 30 s. The check for "only such blocks remain" uses the bridge's own count. From reading, and [since fixed](shared-ranges.md#an-unknown-fork).
 - A forwarder chooses the rank in its offer, so a dishonest one can make a nearly full owner decline or accept a copy out of turn. Any publisher can do that.
 - Not tested: bridges with different sources, which all verify against one checkpoint.

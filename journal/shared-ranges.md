@@ -34,11 +34,31 @@ In virtual time, 4 bridges publish 1,200 blocks from sources that read 50 a seco
 | The first bridge | All have ended after | Blocks read |
 | --- | --- | --- |
 | Is healthy | 13.9 s | 1,200 |
-| Never starts | 17.9 s | 1,235 |
-| Dies after 2 s | 19.9 s | 1,279 |
-| Reads 1 block a second, which a fixed part would take 300 s for | 19.4 s | 1,261 |
+| Never starts | 17.4 s | 1,230 |
+| Dies after 2 s | 19.9 s | 1,308 |
+| Reads 1 block a second, which a fixed part would take 300 s for | 19.4 s | 1,266 |
 
 With real processes, 3 bridges published 1,500 blocks of 20 kB to 48 nodes on 3 busy cores. One was killed after 5 s. The others reported all as saved after 15 and 17 s, and an audit found 16 copies of each.
+
+### 40 bridges
+
+That test replaced one of the lab's queue, and was weaker. `TestSlowAndLostBridgesLeaveAShortTail` now applies the old faults and the old limit to the plans alone, with their real gossip:
+40 bridges and 320 units, a tenth of the bridges lost and a tenth at a tenth of the speed, and at most 1.5 times the least time. **It failed for 8 of its 20 seeds.**
+
+| Rules | Time over the least, in 20 seeds: median; worst |
+| --- | --- |
+| As first built | 1.33; 2.21 |
+| A unit that another bridge finishes first also counts for the bridge's own duration | 1.23; 1.42 |
+| With that, a random eligible unit in place of the one with the lowest rank. Chosen | 1.19; 1.39, and 1.45 in 300 seeds |
+| With those, repetitions after 1.5 durations in place of 2 | 1.18; 1.30. Not taken: real units vary more than the model's, so it would repeat healthy ones |
+
+A slow bridge never finished a unit itself, so it took itself for the fastest. Slow bridges then repeated the last units in turn, and each claim made the fast ones wait again.
+And unclaimed units lie in runs, so up to 7 bridges had their lowest rank at the same one.
+
+### An unknown fork
+
+A shared range with such a block failed only after an hour (F636), because a bridge's count of saved blocks moves by whole units. A bridge now fails once only such blocks remain in its active units.
+Units that nobody has started by then wait for the upgrade too.
 
 ## Costs
 

@@ -67,6 +67,8 @@ type sharedPlan struct {
 	// idleTime is when the bridge first had room for a unit, and no unclaimed one of its own.
 	idleTime     time.Time
 	unitDuration time.Duration
+	// random breaks ties. It is seeded by part, so that it differs between bridges.
+	random *rand.Rand
 }
 
 // activeUnit is a unit that the bridge is publishing.
@@ -78,7 +80,7 @@ type activeUnit struct {
 func newSharedPlan(unitCount int, part units.Part) *sharedPlan {
 	return &sharedPlan{
 		part: part, states: make([]unitState, unitCount), claimTimes: make([]time.Time, unitCount),
-		active: map[int]*activeUnit{},
+		active: map[int]*activeUnit{}, random: rand.New(rand.NewPCG(part.First, part.Count)),
 	}
 }
 
@@ -93,7 +95,7 @@ func (p *sharedPlan) mergeStates(states []unitState, now time.Time) {
 }
 
 // selectUnit returns the unit to start now, if any: the first unclaimed one of the bridge's part, or else
-// a random one among the eligible units with the fewest claims for which the bridge has the lowest rank.
+// a random one among the eligible units with the fewest claims.
 func (p *sharedPlan) selectUnit(now time.Time) (selected int, exists bool) {
 	recordCount, unitDuration := 0, p.unitDuration
 	for _, unit := range p.active {
@@ -114,21 +116,20 @@ func (p *sharedPlan) selectUnit(now time.Time) (selected int, exists bool) {
 		p.idleTime = now
 	}
 	repeatDelay := max(repeatFactor*unitDuration, minRepeatDelay)
-	var bestOrder uint64
+	var minState unitState
 	tieCount := 0
 	for index, state := range p.states {
 		rank := (p.part.First + uint64(index) + uint64(state)) % p.part.Count
 		if state == unitSaved || p.active[index] != nil || now.Before(p.getEligibleTime(index, rank, repeatDelay)) {
 			continue
 		}
-		order := uint64(state)*p.part.Count + rank
-		if tieCount == 0 || order < bestOrder {
-			bestOrder = order
+		if tieCount == 0 || state < minState {
+			minState = state
 			tieCount = 0
 		}
-		if order == bestOrder {
+		if state == minState {
 			tieCount++
-			if rand.IntN(tieCount) == 0 {
+			if p.random.IntN(tieCount) == 0 {
 				selected = index
 			}
 		}
@@ -159,6 +160,8 @@ func (p *sharedPlan) finishUnits(areSaved func([]recordKey) bool, now time.Time)
 			p.unitDuration = now.Sub(unit.startTime)
 		}
 		if p.states[index] == unitSaved {
+			// A bridge that another has overtaken must not take itself for fast, and repeat units before the others.
+			p.unitDuration = max(p.unitDuration, now.Sub(unit.startTime))
 			delete(p.active, index)
 			finished = append(finished, unit)
 		}

@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -42,6 +43,8 @@ type bridgeGroup struct {
 	// running has a *bridge for each URL.
 	running sync.Map
 	sources []*pacedSource
+	// memberSource, if set, replaces the fixture's source.
+	memberSource source.Source
 }
 
 func (g *bridgeGroup) startMember(index int, readDelay, timeout time.Duration) func() error {
@@ -50,7 +53,7 @@ func (g *bridgeGroup) startMember(index int, readDelay, timeout time.Duration) f
 	for peerIndex := range g.size {
 		g.config.PeerURLs = append(g.config.PeerURLs, fmt.Sprintf("http://bridge-%d", peerIndex))
 	}
-	paced := &pacedSource{Source: g.source, delay: readDelay, turn: make(chan struct{}, 1)}
+	paced := &pacedSource{Source: cmp.Or[source.Source](g.memberSource, g.source), delay: readDelay, turn: make(chan struct{}, 1)}
 	g.sources = append(g.sources, paced)
 	g.config.Source = paced
 	g.config.fetchJSON = g.fetchProgress

@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -44,12 +45,32 @@ func (u *upgradeBacklog) removeBlock(number uint64) {
 	delete(u.delaysByNumber, number)
 }
 
+func (u *upgradeBacklog) containsKey(key recordKey) bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return !key.isTile && u.delaysByNumber[key.number] > 0
+}
+
+// isRestSaved reports whether only the waitingCount blocks of the backlog remain: in the range, or in the
+// active units of a shared one.
+func (b *bridge) isRestSaved(waitingCount int) bool {
+	if b.shared == nil {
+		return b.tracker.getStatus().SavedCount+uint64(waitingCount) > b.Last-b.First
+	}
+	var keys []recordKey
+	b.shared.updatePlan(func(plan *sharedPlan) {
+		for _, unit := range plan.active {
+			keys = append(keys, unit.keys...)
+		}
+	})
+	return len(keys) > 0 && b.tracker.areKeysSaved(slices.DeleteFunc(keys, b.upgradeBacklog.containsKey))
+}
+
 // postponeUnknownFork keeps the claim of a block until its next read is due, so that other blocks continue.
 // It returns an error if a finite range can make no further progress.
 func (b *bridge) postponeUnknownFork(claimed *claim, cause error) error {
 	delay, waitingCount := b.upgradeBacklog.addFailure(claimed.number)
-	isRestSaved := b.tracker.getStatus().SavedCount+uint64(waitingCount) > b.Last-b.First
-	if b.Last != units.NoLastBlock && (isRestSaved && delay >= rangeUpgradeDelay || delay == maxUpgradeDelay) {
+	if b.Last != units.NoLastBlock && (delay >= rangeUpgradeDelay && b.isRestSaved(waitingCount) || delay == maxUpgradeDelay) {
 		return fmt.Errorf("%d blocks of range %v cannot be published: %w", waitingCount, b.getRange(), cause)
 	}
 	b.upgradeBacklog.warnings.Do(func() {

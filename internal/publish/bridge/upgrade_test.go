@@ -59,3 +59,22 @@ func TestRangeWithAnUnknownForkFailsAfterItsOtherBlocks(t *testing.T) {
 		}
 	})
 }
+
+func TestSharedRangeWithAnUnknownForkFailsAfterItsOtherBlocks(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const blockCount = 2 * sliceCount
+		g := &bridgeGroup{fixture: newFixture(t, 16, synthetic.Config{BlockCount: blockCount}), size: 2}
+		g.memberSource = &forkedSource{Source: g.source}
+		results := []func() error{g.startMember(0, 0, 2*time.Minute), g.startMember(1, 0, 2*time.Minute)}
+		for index, waitForResult := range results {
+			if err := waitForResult(); !errors.Is(err, ledger.ErrUpgradeRequired) {
+				t.Errorf("bridge %d ended with error %v, expected ErrUpgradeRequired", index, err)
+			}
+		}
+		for number := range uint64(blockCount) {
+			if number != forkedNumber {
+				g.checkRecord(g.getBlockID(number), 16)
+			}
+		}
+	})
+}
