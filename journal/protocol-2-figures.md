@@ -196,7 +196,7 @@ These are single runs of 100 nodes on one 8-core virtual machine, with all nodes
 | `range` | 50 MB/s | **45** | **42** |
 | `idle --blocks 2000`, 3 runs of adc4780 on 6 shared cores | 30 MB; 2 exchanges/s; 0.3% of a core | **32.8-33.2 MB**; 1.1-1.2; 0.18-0.20% | 28.3 MB; 0.9 |
 
-With 20% hourly churn, a node among 280 answers 0.7 to 0.8 [probes](../docs/architecture.md#routing) per second, against a target of **0.5**; checkpoint gossip is 0.42 of them. After a 30% outage it is 2.8 for 30 s, and under 1 afterwards.
+With 20% hourly churn, a node among 280 answers 0.7 to 0.8 [probes](../docs/routing.md#routing) per second, against a target of **0.5**; checkpoint gossip is 0.42 of them. After a 30% outage it is 2.8 for 30 s, and under 1 afterwards.
 One node joins 50,000 scripted peers with 0.5 to 0.7 s of CPU, against a target of 0.8, and then has 30 MB resident. [The journal](failure-reports.md#results) has both methods.
 
 ## Tabs, pages and ranges of headers

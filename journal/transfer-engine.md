@@ -5,7 +5,7 @@
 The transfer of 6ec52d7 started with a 630 kB window, and hedged every holder below 3.3 Mbit/s. On a 1.6 Mbit/s link a fetch took 3.6 times as long as
 TCP, and 600 kB never arrived. A payload verified only as a whole, so one forger spoiled the bytes of all holders.
 
-The [design](../docs/architecture.md#transfer) has to find the downlink's rate before the first credit, because most pieces fit into one round trip.
+The [design](../docs/fetch.md#transfer) has to find the downlink's rate before the first credit, because most pieces fit into one round trip.
 
 ## Each part removed alone
 

@@ -61,7 +61,7 @@ func startWalletLoad(t *testing.T, networkJSON string) (stop func()) {
 	})
 }
 
-// TestRotationReachesRunningMeshAndShippedWallets follows docs/commitment.md. No process gets a new network file.
+// TestRotationReachesRunningMeshAndShippedWallets follows docs/signers.md. No process gets a new network file.
 func TestRotationReachesRunningMeshAndShippedWallets(t *testing.T) {
 	t.Parallel()
 	mesh := harness.StartDevnet(t, strings.Fields(fmt.Sprintf("--nodes 12 --blocks %d --block-size 3kB --live-block-size 3kB --block-interval 1s", rotationBlockCount))...)

@@ -109,7 +109,7 @@ func TestSignerWaitsForSourceThatIsDownAtStart(t *testing.T) {
 	initSignerHosts(t).startSigner(t, 0, "--source", "rpc:"+sourceURL, "--confirmations", "0")
 }
 
-// TestSignersStartDuringRotation follows docs/commitment.md, and replaces signer 0 by signer 4.
+// TestSignersStartDuringRotation follows docs/signers.md, and replaces signer 0 by signer 4.
 func TestSignersStartDuringRotation(t *testing.T) {
 	t.Parallel()
 	hosts := initSignerHosts(t)
