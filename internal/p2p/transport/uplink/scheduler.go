@@ -104,8 +104,18 @@ func (f *flow) endTurn(port uint16) {
 type class struct {
 	flows map[netip.AddrPort]*flow
 	order []*flow
+	// queuedBytes is the sum over the flows, and roundBytes that of at most one short reply's size from each.
+	queuedBytes, roundBytes int
 	// finishTag is the virtual time at which the class's last batch ends.
 	finishTag float64
+}
+
+// addQueuedBytes changes the queued bytes of f by byteCount.
+func (c *class) addQueuedBytes(f *flow, byteCount int) {
+	maxTurnBytes := transport.CountReplyBytes(maxShortReplySize)
+	c.roundBytes += min(f.queuedBytes+byteCount, maxTurnBytes) - min(f.queuedBytes, maxTurnBytes)
+	c.queuedBytes += byteCount
+	f.queuedBytes += byteCount
 }
 
 // pacer spaces batches at a rate.
@@ -158,7 +168,7 @@ func (s *scheduler) addToFlow(added *transfer) {
 		c.flows[added.host], c.order = f, append(c.order, f)
 	}
 	f.transfers = append(f.transfers, added)
-	f.queuedBytes += added.countWireBytes()
+	c.addQueuedBytes(f, added.countWireBytes())
 	s.transferCount++
 }
 
@@ -177,12 +187,17 @@ func (s *scheduler) removeFromFlow(host netip.AddrPort, priority Priority, isRem
 		if !isRemoved(queued) {
 			return false
 		}
-		f.queuedBytes, s.transferCount = f.queuedBytes-queued.countWireBytes(), s.transferCount-1
+		c.addQueuedBytes(f, -queued.countWireBytes())
+		s.transferCount--
 		return true
 	})
 	if len(f.transfers) == 0 {
 		delete(c.flows, host)
-		c.order = slices.DeleteFunc(c.order, func(other *flow) bool { return other == f })
+		// A flow that has finished is the first, so moving its predecessors takes constant time.
+		index := slices.Index(c.order, f)
+		copy(c.order[1:], c.order[:index])
+		c.order[0] = nil
+		c.order = c.order[1:]
 	}
 }
 
@@ -282,7 +297,7 @@ func (s *scheduler) cutBatch(priority Priority, rate float64) batch {
 		s.removeFromFlow(head.host, priority, func(queued *transfer) bool { return queued == head })
 	} else {
 		head.offset += due.size
-		f.queuedBytes -= transport.CountReplyBytes(due.size)
+		c.addQueuedBytes(f, -transport.CountReplyBytes(due.size))
 	}
 	f.endTurn(head.port)
 	return due
@@ -295,20 +310,35 @@ const nominalTransferTime = 50 * time.Millisecond
 // getBacklog returns the time for which the queued data of priority or above would delay a new transfer to host.
 // Short replies delay only each other: an overload always fills their queue, and their weight leaves most of the rate.
 func (s *scheduler) getBacklog(now time.Time, rate float64, host netip.AddrPort, priority Priority) time.Duration {
-	byteCount := 0
-	for counted := min(priority, PriorityInteractive); counted <= priority; counted++ {
+	var byteCount, ownCount int
+	if priority == PriorityReply {
+		byteCount, ownCount = s.countReplyBytesAhead(host)
+	}
+	for counted := PriorityInteractive; counted <= priority; counted++ {
 		byHost := make(map[netip.AddrPort]int)
-		ownCount := s.countQueuedBytes(counted, host, byHost)
-		if s.transferCount >= maxTransferCount || counted == priority && ownCount >= maxTransferCount/8 {
-			return time.Hour
-		}
+		ownCount = s.countQueuedBytes(counted, host, byHost)
 		fairShare := int(rate*nominalTransferTime.Seconds()) + byHost[host]
 		for _, queuedBytes := range byHost {
 			byteCount += min(queuedBytes, fairShare)
 		}
 	}
-	if priority == PriorityReply && len(s.classes[PriorityInteractive].order) > 0 {
-		byteCount *= 2 // They get only a quarter of the rate until those transfers end.
+	if s.transferCount >= maxTransferCount || ownCount >= maxTransferCount/8 {
+		return time.Hour
 	}
 	return max(0, s.total.dueTime.Sub(now)) + computeSendTime(byteCount, rate)
+}
+
+// countReplyBytesAhead returns the bytes that would precede a new short reply to host, and the replies that host waits
+// for. It takes constant time, because a node calls it for each request, and an overload queues thousands of replies.
+func (s *scheduler) countReplyBytesAhead(host netip.AddrPort) (byteCount, ownCount int) {
+	replies := &s.classes[PriorityReply]
+	byteCount = replies.roundBytes
+	if own := replies.flows[host]; own != nil {
+		ownCount = len(own.transfers)
+		byteCount = min(replies.queuedBytes, byteCount+len(replies.order)*own.queuedBytes)
+	}
+	if len(s.classes[PriorityInteractive].order) > 0 {
+		byteCount *= 2 // They get only a quarter of the rate until those transfers end.
+	}
+	return byteCount, ownCount
 }

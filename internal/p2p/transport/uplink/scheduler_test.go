@@ -135,3 +135,37 @@ func TestBacklogCountsOnlyFairShareOfOtherHosts(t *testing.T) {
 		}
 	}
 }
+
+func TestReplyBacklogCountsOneReplyOfEachOtherHost(t *testing.T) {
+	var s scheduler
+	replyBytes := transport.CountReplyBytes(maxShortReplySize)
+	for hostIndex, replyCount := range []int{100, 1, 1} {
+		for range replyCount {
+			s.addTransfer(&transfer{host: makeHost(hostIndex), size: maxShortReplySize})
+		}
+	}
+	for hostIndex, replyCount := range []int{102, 6, 6, 3} {
+		backlog := s.getBacklog(time.Unix(0, 0), testRate, makeHost(hostIndex), PriorityReply)
+		if expected := computeSendTime(replyCount*replyBytes, testRate); backlog != expected {
+			t.Errorf("the backlog of host %d is %v, expected %v", hostIndex, backlog, expected)
+		}
+	}
+	runScheduler(&s, time.Hour, func(batch, time.Duration) {})
+	if replies := s.classes[PriorityReply]; replies.queuedBytes != 0 || replies.roundBytes != 0 {
+		t.Errorf("the empty queue is %+v, expected no bytes", replies)
+	}
+}
+
+// BenchmarkQueuedReply does the scheduler's work for one request while 1,500 hosts wait for a reply.
+func BenchmarkQueuedReply(b *testing.B) {
+	const hostCount = 1500
+	var s scheduler
+	for index := range hostCount {
+		s.addTransfer(&transfer{host: makeHost(index), size: 2400})
+	}
+	for now, index := time.Unix(0, 0), hostCount; b.Loop(); now, index = now.Add(time.Second), index+1 {
+		s.getBacklog(now, testRate, makeHost(index), PriorityReply)
+		s.addTransfer(&transfer{host: makeHost(index), size: 2400})
+		s.takeBatch(now, testRate)
+	}
+}

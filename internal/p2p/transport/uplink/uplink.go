@@ -28,6 +28,8 @@ const (
 	maxShortReplySize = 4 * transport.FragmentSize
 	// A reply is dropped if its requester would time out first, at maxReplyBacklog.
 	maxReplyBacklog = 3 * time.Second
+	// Datagrams that bypass the queues leave a quarter of the rate to those that wait in them.
+	maxReservedShare = 0.75
 )
 
 // Uplink is the sender of one node. It is safe for concurrent use.
@@ -37,6 +39,8 @@ type Uplink struct {
 	mutex     sync.Mutex
 	scheduler scheduler
 	estimator estimator
+	// reservations paces ReserveDatagram.
+	reservations pacer
 	// usage is the bytes recently sent at a priority above bulk.
 	usage timing.DecayingSum
 	// isSending is set while a goroutine sends batches. Having only one keeps their order.
@@ -81,6 +85,24 @@ func (u *Uplink) GetBacklog(to netip.AddrPort, priority Priority) time.Duration 
 	defer u.mutex.Unlock()
 	now := time.Now()
 	return u.scheduler.getBacklog(now, u.estimator.getRate(now), wire.GetSenderKey(to), priority)
+}
+
+// ReserveDatagram reports whether the caller may send byteCount bytes, packet headers
+// included, at once and ahead of the queued data. If so, it counts them.
+func (u *Uplink) ReserveDatagram(byteCount int) bool {
+	u.mutex.Lock()
+	now := time.Now()
+	if u.reservations.dueTime.Sub(now) > batchTime {
+		u.mutex.Unlock()
+		return false
+	}
+	rate := u.estimator.getRate(now)
+	u.reservations.addBytes(now, byteCount, maxReservedShare*rate)
+	u.scheduler.total.addBytes(now, byteCount, rate)
+	dueProbe := u.countBytes(now, PriorityReply, byteCount, byteCount)
+	u.mutex.Unlock()
+	u.sendProbe(dueProbe)
+	return true
 }
 
 // ComputeSendTime returns the time that byteCount bytes occupy the uplink.
@@ -188,30 +210,31 @@ func (u *Uplink) sendDueBatches() {
 			u.setTimer(delay)
 			return
 		}
-		dueProbe := u.countBatch(now, due)
+		dueProbe := u.countBytes(now, due.transfer.priority, transport.CountReplyBytes(due.size), due.transfer.size-due.offset)
 		u.isSending = true
 		u.mutex.Unlock()
-		u.sendBatch(due, dueProbe)
+		u.sendProbe(dueProbe) // It goes first, when a full queue has had time to make room for it.
+		due.transfer.write(due.offset, due.size)
 		u.mutex.Lock()
 		u.isSending = false
 	}
 }
 
-// countBatch requires u.mutex. It returns the probe to send before due, or nil.
-func (u *Uplink) countBatch(now time.Time, due batch) *probe {
-	wireBytes := transport.CountReplyBytes(due.size)
-	if due.transfer.priority < PriorityBulk {
+// countBytes requires u.mutex. It returns the probe to send before wireBytes of
+// a transfer that has remainingSize left, or nil.
+func (u *Uplink) countBytes(now time.Time, priority Priority, wireBytes, remainingSize int) *probe {
+	if priority < PriorityBulk {
 		u.usage.AddValue(float64(wireBytes), now)
 	}
-	dueProbe, needsPause := u.estimator.planner.addBatch(now, u.estimator.getRate(now), wireBytes, due.transfer.size-due.offset)
+	dueProbe, needsPause := u.estimator.planner.addBatch(now, u.estimator.getRate(now), wireBytes, remainingSize)
 	if needsPause {
 		u.scheduler.total.addPause(now, pauseTime)
 	}
 	return dueProbe
 }
 
-// sendBatch sends the probe first, when a full queue has had time to make room for it.
-func (u *Uplink) sendBatch(due batch, dueProbe *probe) {
+// sendProbe does nothing if dueProbe is nil.
+func (u *Uplink) sendProbe(dueProbe *probe) {
 	if dueProbe != nil {
 		u.prober.sendProbe(func(delay time.Duration) {
 			u.mutex.Lock()
@@ -219,7 +242,6 @@ func (u *Uplink) sendBatch(due batch, dueProbe *probe) {
 			u.estimator.addSample(time.Now(), dueProbe, delay)
 		})
 	}
-	due.transfer.write(due.offset, due.size)
 }
 
 // setTimer requires u.mutex. A delay of 0 needs no timer.
