@@ -100,6 +100,9 @@ func (n *node) buildParts() {
 	n.server.IsSeed = slices.ContainsFunc(n.config.Network.Seeds, func(seed network.Seed) bool {
 		return seed.PublicKey == n.self.PublicKey
 	})
+	if n.server.IsSeed {
+		n.enableRedirects()
+	}
 	n.headFeed = heads.NewFeed(heads.Node{Lifetime: n.ctx, GetState: n.archive.GetState, WaitForHeader: n.recent.Headers.WaitForHeader, Fetch: n.fetchPiece})
 	n.buildMaintenance()
 	backend := gatewayBackend{&gateway.Survey{Endpoint: n.endpoint, Table: n.table}, n}

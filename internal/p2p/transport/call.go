@@ -168,10 +168,14 @@ func (e *Endpoint) receiveReply(datagram []byte, arrivalTime time.Time) bool {
 		return true // A late reply to a closed call.
 	}
 	cipher := call.cipher
+	isRefusal := isInitialID(requestID) && repeatsTag(datagram, call.tag)
 	if arrivalTime.Before(call.sendTime) {
 		arrivalTime = time.Now() // The wall clock was stepped while the datagram was queued.
 	}
 	e.mutex.Unlock()
+	if isRefusal {
+		return call.receiveRefusal(datagram, arrivalTime)
+	}
 	addressToken, fragment, ok := cipher.openReply(datagram)
 	if addressToken != nil {
 		e.sessions.setToken(call.peer.PublicKey, *addressToken, time.Now())

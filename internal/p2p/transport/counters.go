@@ -46,11 +46,12 @@ const (
 	DropUplink
 	DropBanned
 	DropShed
+	DropRedirected
 	DropReasonCount
 )
 
 func (r DropReason) String() string {
-	return [DropReasonCount]string{"stale", "queue_full", "rate_limit", "quota", "uplink", "banned", "shed"}[r]
+	return [DropReasonCount]string{"stale", "queue_full", "rate_limit", "quota", "uplink", "banned", "shed", "redirected"}[r]
 }
 
 // RequestLabels selects one count of requests.

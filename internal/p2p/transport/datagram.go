@@ -28,12 +28,15 @@
 // An overloaded responder refuses an initial request before the key agreement:
 //
 //	refusal: type (1) | request ID (4) | the request's authentication tag (12) | overload ratio (1)
+//	         from a seed also: signature (64) | wire.Redirect
 package transport
 
 import (
 	"crypto/cipher"
 	"encoding/binary"
 	"time"
+
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 const (
@@ -91,6 +94,8 @@ type Fragment struct {
 	ArrivalTime time.Time
 	// SendClock is the counter of the datagram. That of a holder with a wire.GetReply.UplinkRate is a clock.
 	SendClock SendClock
+
+	redirect []wire.Contact
 }
 
 // The fragment indexes of the signals, whose fragment count is 0.
@@ -219,7 +224,7 @@ func (c replyCipher) appendReply(buffer []byte, counter uint64, addressToken *to
 }
 
 func parseReplyRequestID(datagram []byte) (uint32, bool) {
-	if len(datagram) < replyOverhead {
+	if len(datagram) < refusalSize {
 		return 0, false
 	}
 	return binary.BigEndian.Uint32(datagram[1:]), true
@@ -227,6 +232,9 @@ func parseReplyRequestID(datagram []byte) (uint32, bool) {
 
 // openReply decrypts, in place, a datagram that parseReplyRequestID accepted. addressToken may be nil.
 func (c replyCipher) openReply(datagram []byte) (addressToken *token, fragment Fragment, ok bool) {
+	if len(datagram) < replyOverhead {
+		return nil, Fragment{}, false
+	}
 	header, sealed := datagram[:replyHeaderSize], datagram[replyHeaderSize:]
 	counter := binary.BigEndian.Uint64(header[1+requestIDSize:])
 	plaintext, err := c.aead.Open(sealed[:0], makeNonce(c.sequence, counter), sealed, header)

@@ -35,6 +35,8 @@ type Endpoint struct {
 	quicConn  atomic.Pointer[quicPacketConn]
 	lateness  latenessWindow
 	shedder   *shedder
+	// seed is nil unless EnableRedirects has set it.
+	seed *Seed
 	// areRequestsPaused is set by SetRequestsPaused.
 	areRequestsPaused atomic.Bool
 

@@ -76,8 +76,6 @@ func (e *Endpoint) dispatchDatagram(datagram []byte, from netip.AddrPort, arriva
 		return conn != nil && conn.enqueuePacket(datagram, from)
 	case len(datagram) > MaxDatagramSize:
 		return false
-	case datagram[0] == typeReply && len(datagram) == refusalSize:
-		return e.receiveRefusal(datagram, arrivalTime)
 	case datagram[0] == typeReply:
 		return e.receiveReply(datagram, arrivalTime)
 	case datagram[0] == typeRequest:

@@ -17,7 +17,7 @@ const (
 	// ageRounding makes the first waves of a lookup count as new, and its first repetition as a second old.
 	ageRounding = 2 * time.Second / 3
 
-	// refusalSize is below replyOverhead, which tells a refusal from a sealed reply.
+	// refusalSize is that of a refusal without a redirect.
 	refusalSize = 1 + requestIDSize + tagSize + 1
 	// A request that has waited for maxRefusedAge gets no refusal, so that a node which cannot refuse all catches up.
 	maxRefusedAge = 250 * time.Millisecond
@@ -58,6 +58,10 @@ func (s *server) shedRequest(
 		s.endpoint.counters.AddDrops(DropStale, 1)
 		return true
 	}
+	canReply := age <= maxRefusedAge
+	if canReply && s.isBusySeed(from, now) && s.redirectRequest(requestID, datagram, from, now) {
+		return true
+	}
 	var isAdmitted bool
 	overloadRatio := float64(math.MaxUint8)
 	if shedder := s.endpoint.shedder; isWithinShare {
@@ -68,33 +72,40 @@ func (s *server) shedRequest(
 	if isAdmitted {
 		return false
 	}
+	if canReply && s.redirectRequest(requestID, datagram, from, now) {
+		return true
+	}
 	s.endpoint.counters.AddDrops(DropShed, 1)
-	if age <= maxRefusedAge && rand.Float64() < max(refusalsPerAdmission/overloadRatio, minRefusalShare) {
-		tag := getTag(datagram)
-		refusal := binary.BigEndian.AppendUint32(append(s.refusalBuffer[:0], typeReply), requestID)
-		refusal = append(append(refusal, tag[:]...), byte(min(overloadRatio, math.MaxUint8)))
-		_ = s.endpoint.sendDatagrams(refusal, len(refusal), from)
+	if canReply && rand.Float64() < max(refusalsPerAdmission/overloadRatio, minRefusalShare) {
+		s.sendRefusal(requestID, datagram, from, byte(min(overloadRatio, math.MaxUint8)), nil)
 	}
 	return true
 }
 
-// receiveRefusal takes a datagram of refusalSize, and reports whether it was well formed.
-func (e *Endpoint) receiveRefusal(datagram []byte, arrivalTime time.Time) bool {
-	requestID := binary.BigEndian.Uint32(datagram[1:])
-	e.mutex.Lock()
-	call := e.calls[requestID]
-	if call == nil {
-		e.mutex.Unlock()
-		return true // A late refusal of a closed call.
+func (s *server) sendRefusal(requestID uint32, request []byte, to netip.AddrPort, ratio byte, signedList []byte) {
+	tag := getTag(request)
+	refusal := binary.BigEndian.AppendUint32(append(s.refusalBuffer[:0], typeReply), requestID)
+	refusal = append(append(append(refusal, tag[:]...), ratio), signedList...)
+	_ = s.endpoint.sendDatagrams(refusal, len(refusal), to)
+}
+
+// repeatsTag tells a refusal from a sealed reply, which has its counter and ciphertext at that offset.
+func repeatsTag(datagram []byte, tag [tagSize]byte) bool {
+	return subtle.ConstantTimeCompare(datagram[1+requestIDSize:][:tagSize], tag[:]) == 1
+}
+
+// receiveRefusal takes a datagram that repeats the call's tag, and reports whether it was well formed.
+func (c *Call) receiveRefusal(datagram []byte, arrivalTime time.Time) bool {
+	if c.isRefused {
+		return true
 	}
-	expectedTag := call.tag
-	e.mutex.Unlock()
-	if !isInitialID(requestID) || subtle.ConstantTimeCompare(datagram[1+requestIDSize:][:tagSize], expectedTag[:]) != 1 {
-		return false
+	fragment := Fragment{Index: refusalIndex, Data: datagram[refusalSize-1 : refusalSize], ArrivalTime: arrivalTime}
+	if signedList := datagram[refusalSize:]; len(signedList) > 0 {
+		if fragment.redirect = openRedirect(signedList, c.peer, c.endpoint.networkID); fragment.redirect == nil {
+			return false
+		}
 	}
-	if !call.isRefused {
-		call.isRefused = true
-		call.onFragment(Fragment{Index: refusalIndex, Data: datagram[refusalSize-1:], ArrivalTime: arrivalTime})
-	}
+	c.isRefused = true
+	c.onFragment(fragment)
 	return true
 }

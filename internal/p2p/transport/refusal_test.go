@@ -2,11 +2,14 @@ package transport
 
 import (
 	"bytes"
+	"crypto/subtle"
 	"encoding/binary"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // FuzzRefusal follows the ID of an initial request with its input.
@@ -36,6 +39,33 @@ func FuzzRefusal(f *testing.F) {
 		isValid := isInitial && len(suffix) == tagSize+1 && bytes.HasPrefix(suffix, tag[:])
 		if refusalCount > 1 || isValid != (refusalCount == 1) {
 			t.Fatalf("suffix %x for tag %x gave %d refusals with isInitial=%t", suffix, tag, refusalCount, isInitial)
+		}
+	})
+}
+
+// FuzzRedirect changes a signed list by the XOR with its input, and by lengthChange.
+func FuzzRedirect(f *testing.F) {
+	signer := redirector{privateKey: testKey, Seed: &Seed{
+		SampleContacts: func(int) []wire.Contact { return []wire.Contact{testContact} },
+	}}
+	signedList := signer.takeSignedList(time.Now())
+	for index := range signedList {
+		f.Add(append(make([]byte, index), 1), int8(0))
+	}
+	for _, lengthChange := range []int8{-100, -1, 0, 1} {
+		f.Add([]byte{}, lengthChange)
+	}
+	f.Fuzz(func(t *testing.T, difference []byte, lengthChange int8) {
+		changed := make([]byte, max(len(signedList)+int(lengthChange), 0))
+		copy(changed, signedList)
+		subtle.XORBytes(changed, changed, difference)
+		contacts := openRedirect(changed, testContact, ledger.Hash{})
+		if isAuthentic := bytes.Equal(changed, signedList); isAuthentic != slices.Contains(contacts, testContact) ||
+			!isAuthentic && contacts != nil {
+			t.Fatalf("list %x gave the contacts %v", changed, contacts)
+		}
+		if openRedirect(changed, testContact, ledger.Hash{1}) != nil {
+			t.Fatalf("list %x is valid in another network", changed)
 		}
 	})
 }

@@ -37,6 +37,8 @@ type Request struct {
 	// IsValidated is true if the requester has shown that it receives at the IP address of From,
 	// and the request is no replay.
 	IsValidated bool
+	// IsInitial is the requester's claim that no peer has answered its job yet.
+	IsInitial bool
 	// ReplyLimit is the largest reply that needs no further round trip.
 	ReplyLimit int
 	// SessionKey is the requester's ephemeral key. Only its owner can send requests with it.
@@ -61,7 +63,9 @@ type server struct {
 	// Only the read goroutine uses these.
 	validator     *validator
 	requests      requestScheduler
-	refusalBuffer [refusalSize]byte
+	refusalBuffer [MaxDatagramSize]byte
+	// redirector is nil unless the node is a seed.
+	redirector *redirector
 }
 
 // Serve passes the request datagrams that are encrypted to privateKey, and
@@ -71,6 +75,9 @@ func (e *Endpoint) Serve(privateKey ed25519.PrivateKey, limiter *AddressLimiter,
 	s.hostShares = NewAddressLimiter(hostRequestRate, hostRequestBurst, false)
 	s.allowances.fullTimes = newLRU[netip.Prefix, time.Time](trackedAddressCount)
 	s.replyCounter = newReplyCounter(s.startTime)
+	if e.seed != nil {
+		s.redirector = &redirector{Seed: e.seed, privateKey: privateKey, networkID: e.networkID}
+	}
 	if !e.server.CompareAndSwap(nil, s) {
 		return errors.New("the endpoint already has a handler")
 	}
@@ -156,6 +163,7 @@ func (s *server) serveRequest(queued *queuedRequest, now time.Time) bool {
 	request := &state.request
 	*request = Request{Replier: &state.replier, Message: message, From: from, IsValidated: isValidated, ReplyLimit: MaxMessageSize}
 	request.SessionKey = header.key
+	request.IsInitial = isInitialID(header.requestID)
 	isReceiptCurrent := isValidated && sealed.token.hasReceipt(state.replier.token[receiptOffset:])
 	state.replier.needsToken.Store(!isReceiptCurrent)
 	switch {
