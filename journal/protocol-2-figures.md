@@ -217,3 +217,64 @@ Verifying 1.6 MB of mainnet receipts takes the SDK 172 ms, and pauses the event 
 
 A range of 10,000 headers from 400 nodes with 10 kB blocks takes 0.72 to 0.79 received bytes per byte on `reference`, `wifi` and `cellular`, in 3 runs each. With 75 kB blocks, whose blooms are denser, one run took 0.93.
 [The record](header-ranges.md#measurements) has the command and the times.
+
+## The local transaction index
+
+| Operation | Small input | Large input |
+| --- | --- | --- |
+| Start and index a devnet, 3 runs | 1,248 transactions: 0.15 to 0.20 s | 82,123 transactions in 500 blocks of 200 kB: 2.3 to 2.5 s |
+| `eth_getTransactionReceipt` through that index and the mesh, median | 27 ms | 40 ms |
+| Write the index alone, 3 runs | 100,000 transactions: 0.04 to 0.07 s | 20 million: 51 to 62 s |
+| Disk space per transaction | 12.3 bytes | 11.5 bytes |
+| Lookup in that index, 3 runs | 0.34 to 0.45 ms | 1.7 to 2.1 ms |
+
+A forwarded `eth_blockNumber` takes 0.78 to 0.79 ms, against 0.57 to 0.60 ms from geth directly (3 runs of 2,000 calls each).
+
+All figures are from an overloaded 32-core Linux machine, with 8 nodes on loopback and files in memory. The last three rows and the forwarded call are
+`go test -run NONE -bench . ./internal/jsonrpc/txindex ./internal/jsonrpc/rpcproxy`. A lookup reads about one page of each file, and a file has up to 8 million transactions,
+so an index of mainnet that is not cached costs 500 to 1,000 random reads. Mainnet was not measured.
+
+## The memory of `nuvola rpc`
+
+| Concurrent requests | Peak resident memory |
+| --- | --- |
+| 40 log queries of 17 MB | 384 to 410 MB |
+| 40 batches of 5.7 MB | 369 to 383 MB |
+| 160 log queries of 17 MB (one run) | 505 MB |
+| 4 WebSockets that each pipeline 64 messages of 5 MB | 189 to 201 MB |
+| 200 incomplete messages of 5 MB | 88 to 97 MB |
+| An upstream's reply of 400 MB, which is refused | 131 to 134 MB |
+| 40 upstream replies of 17 MB | 270 to 324 MB |
+
+The figures are `VmHWM` of a new `nuvola rpc` in three runs on a shared 32-core Linux machine, against
+`devnet up --nodes 16 --blocks 200 --block-size 200kB`, or for the last four rows 10 nodes and a mock upstream. A query covers 80 blocks, and a batch has 25 `eth_getBlockReceipts`.
+
+## The memory of a node
+
+The index takes about 53 bytes per record. This command measures whole node processes:
+
+    TMPDIR=/dev/shm go test ./test/memory -bench NodeMemory -timeout 1h -records 150000 -repair 9m
+
+It starts 16 nodes that each hold every record, of under 1 kB, and then replaces 9 of them with empty nodes. No client reads.
+Each figure is the highest resident size of any node, on a busy 32-core virtual machine, and includes about 20 MB of the executable.
+
+| Records | Before the failure | Repairing every record |
+| --- | --- | --- |
+| 150,000; two runs | 49 and 57 MB, from 90 to 120 s after the start | 66 and 63 MB; a receiving node, 73 and 66 MB |
+| 1,000,000, with `-settle 7m -repair 5m`; one run | 207 MB, while still using 11% of a core | 250 MB during the first sixth of the repair |
+
+## Audits and exports
+
+| 20,000 nodes, of which 30% have just failed | Time, without a crawl of 4.5 s | Blocks/s |
+| --- | --- | --- |
+| A sample of 2,000 blocks | 17 s | 115 |
+| 20,000 blocks | 25 s | 800 |
+| 122,880 blocks | 94 s | 1,310 |
+
+These are in virtual time, with round trips of 160 ms and no limit on CPU or bandwidth: `NUVOLA_LONG_AUDIT=1 go test -v ./internal/audit -run RateOfLongAudit`.
+[Performance](../docs/performance.md#20000-nodes) has an audit of real nodes at that size.
+On 80 real nodes, a block of 67 kB costs the auditor about 2 ms of CPU and 90 kB, or in a deletion audit 1.2 ms and 4 kB.
+
+An export reached 1,700 to 2,100 blocks of 67 kB per second for two epochs, from 4 nodes on loopback and 8 shared cores; 840 to 1,100 on 2. `curl` and `sha256sum` of the same files reach 2,500 to 3,300.
+
+The capacity was 300 fetches/s for each core that the nodes had with 112 nodes on a core, and 100 to 300 with 160, depending on the machine.
