@@ -191,6 +191,7 @@ func (d *Discovery) Run(ctx context.Context) {
 		case depth > previousDepth:
 			d.fillBuckets(ctx, MaxTableSize)
 		case now.Sub(lastRefresh) >= BucketRefreshInterval:
+			table.pruneBuckets(now)
 			d.fillBuckets(ctx, 1)
 			lastRefresh = now
 		}
