@@ -202,8 +202,7 @@ func (f *Follower) isOwnedAndMissing(id content.ID) bool {
 // isAmongClosest reports whether the node would own id if its radius covered it.
 func (f *Follower) isAmongClosest(id content.ID) bool {
 	targetCopies := f.Network.ComputeTargetCopies(f.Archive.GetState().Version().Size)
-	others := f.Table.FindHolders(id.Position(), targetCopies, time.Now())
-	return len(others) < targetCopies || f.Archive.GetDistance(id.Position()) < others[targetCopies-1].Position^id.Position()
+	return f.Table.IsAmongClosest(id.Position(), targetCopies, time.Now())
 }
 
 // fetchTiles retains the tiles that the store or the mesh has.
