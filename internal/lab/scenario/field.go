@@ -57,14 +57,25 @@ func newFieldScenario() Scenario {
 }
 
 func configureStableNodes(options *devnet.Options) {
-	options.ConfigureNetwork = func(config *network.Config) { config.EntryURLs = config.EntryURLs[:entryCount] }
+	configureStableUplinks(options, netsim.StableUplink)
+}
+
+// configureStableUplinks gives the entry nodes and the seeds uplinkRate bytes per second.
+func configureStableUplinks(options *devnet.Options, uplinkRate int64) {
+	options.ConfigureNetwork = func(config *network.Config) {
+		config.EntryURLs = config.EntryURLs[:entryCount]
+		config.Seeds = nil // A seed learns from its own file that it is one.
+		for index := entryCount; index < min(stableNodeCount, len(config.Bootnodes)); index++ {
+			config.Seeds = append(config.Seeds, config.Bootnodes[index].ConvertToSeed())
+		}
+	}
 	getArguments := options.ExtraArguments
 	options.ExtraArguments = func(role string, index int) []string {
 		arguments := getArguments(role, index)
 		if role == devnet.RoleNode && index < stableNodeCount {
 			text := &arguments[slices.Index(arguments, "--link")+1]
 			config := netsim.MustParse(*text)
-			config.Uplink = netsim.StableUplink
+			config.Uplink = uplinkRate
 			*text = config.String()
 		}
 		return arguments

@@ -37,7 +37,7 @@ type Scenario struct {
 
 // Catalog lists every scenario.
 var Catalog = []Scenario{
-	newProductionScenario(), seedOutageScenario, seedLoadScenario,
+	newProductionScenario(), seedOutageScenario, newSeedLoadScenario(),
 	peakScenario, newFieldScenario(), newDownloadScenario(), newSharingScenario(), newTabsScenario(),
 	fillScenario, replaceScenario, replaceFullScenario, outageScenario, pauseScenario, chaosScenario, byzantineScenario,
 	churnScenario, tipScenario, newNewBlocksScenario(), bridgesScenario, hotKeyScenario, newFlashScenario(), overloadScenario,
