@@ -57,6 +57,17 @@ func TestOneRefuserAmongSilentBootnodesOnlyDelaysTheFallback(t *testing.T) {
 	})
 }
 
+func TestBootnodesThatAllRefuseOnlyDelayTheFallback(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		entries := startEntryNodes(t, mesh)
+		mesh.Config.Bootnodes = nil
+		for range 12 {
+			mesh.Config.Bootnodes = append(mesh.Config.Bootnodes, startRefuser(t, mesh))
+		}
+		entries.requireFirstFetches(t, mesh, 4)
+	})
+}
+
 func TestSeedsServeAClientWhoseBootnodesAllRefuse(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		_, resolver := startAgedMesh(t, mesh)

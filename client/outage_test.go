@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -117,6 +119,45 @@ func TestNewClientConnectsEverySecondDuringAnOutage(t *testing.T) {
 		_, err := entries.newClient(t, mesh).FetchForHeader(t.Context(), content.KindBody, entries.history.Blocks[1].Header)
 		if delay := time.Since(outageEnd); err != nil || delay > 1500*time.Millisecond {
 			t.Errorf("got error %v at %v after the outage, expected a piece within 1.5s", err, delay)
+		}
+	})
+}
+
+// "scenario recovery" allows three times the usual requests, which are about 7.
+func TestFetchesDuringAPauseOfTheMeshSendFewRequests(t *testing.T) {
+	const walletCount = 20
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := &fieldMesh{Mesh: mesh, t: t}
+		mesh.StartHolders(24, 4, 30_000)
+		time.Sleep(10 * time.Second)
+		bootnodes := mesh.Config.Bootnodes
+		m.listSeeds()
+		mesh.Config.Bootnodes = bootnodes
+		var wallets []*client.Client
+		for index := range 2 * walletCount {
+			resolver := delayedResolver{m.seedAddresses, testmesh.RoundTrip}
+			wallets = append(wallets, newClient(t, mesh, client.Options{Resolver: resolver}))
+			if index < walletCount {
+				measureFetch(t, wallets[index], content.KindBody, content.ByNumber(0))
+			}
+		}
+		mesh.SetFilter(func(testmesh.Datagram) bool { return false })
+		var requestCounts [2]atomic.Uint64
+		var fetches sync.WaitGroup
+		for index, wallet := range wallets {
+			fetches.Go(func() {
+				initialCount := wallet.GetStats().SentRequestCount
+				if _, err := wallet.Fetch(t.Context(), content.Kind(index%2), content.ByNumber(1)); err == nil {
+					t.Error("the fetch succeeded, expected a timeout")
+				}
+				requestCounts[index/walletCount].Add(wallet.GetStats().SentRequestCount - initialCount)
+			})
+		}
+		fetches.Wait()
+		for index, maxCount := range []float64{21.5, 25} {
+			if count := float64(requestCounts[index].Load()) / walletCount; count > maxCount {
+				t.Errorf("a %s wallet sent %.1f requests, expected at most %v", []string{"returning", "new"}[index], count, maxCount)
+			}
 		}
 	})
 }

@@ -119,11 +119,11 @@ func (d *download) wasQueuedSince(start time.Time) bool {
 }
 
 func (d *download) startHolder(added *holder, notBefore time.Time) {
-	reply := &added.reply
+	request, reply := &added.query.Request, &added.reply
 	found := transfer.HolderFound{
 		Download: &d.Download, Holder: &added.Holder, ID: added.evidence.ID(), Layout: d.operation.restrictLayout(added), Timing: added.getTiming(),
 		Backlog: min(reply.GetBacklog(), wire.BusyBacklog), Prefix: reply.Payload, NotBefore: notBefore,
-		IsContended: added.query.Request.IsContended(),
+		IsContended: request.Purpose == wire.PurposeCache || request.IsContended() && reply.GetBacklog() > 0,
 	}
 	if reply.PushedSize > 0 {
 		found.Pushed, found.PushedSize = new(transfer.Credit), int(reply.PushedSize)

@@ -47,14 +47,14 @@ type exchange struct {
 }
 
 // start sends the request. The callbacks run on the fetching goroutine.
-func (e *exchange) start(requester transport.Requester, onReply func(*exchange), onRefusal func(*exchange, int)) (err error) {
+func (e *exchange) start(requester transport.Requester, onReply func(*exchange), onRefusal func(*exchange, int, []wire.Contact)) (err error) {
 	e.sendTime = time.Now()
 	e.call, err = requester.Start(e.query.Contact, &e.query.Request, e.estimateReplySize(), func(fragment transport.Fragment) {
 		e.download.engine.mutex.Lock()
 		defer e.download.engine.mutex.Unlock()
 		if fragment.IsRefusal() {
-			ratio := fragment.GetOverloadRatio()
-			e.download.postTask(func() { onRefusal(e, ratio) })
+			ratio, redirect := fragment.GetOverloadRatio(), fragment.GetRedirect()
+			e.download.postTask(func() { onRefusal(e, ratio, redirect) })
 		} else if e.credit != nil {
 			index := fragment.Index - e.messageCount
 			e.download.receiveChunk(transfer.ChunkReceived{Credit: e.credit, Index: index, Data: fragment.Data})

@@ -252,12 +252,20 @@ func (o *operation) closeQuery(closed lookup.CloseQuery) {
 	}
 }
 
-func (o *operation) handleRefusal(refused *exchange, overloadRatio int) {
+func (o *operation) handleRefusal(refused *exchange, overloadRatio int, redirect []wire.Contact) {
 	if o.exchanges[refused.query] == nil || refused.evidence != nil {
 		return
 	}
 	o.traceStep(refused.query.Contact, StepBusy, nil)
-	o.stepLookup(lookup.Refused{Query: refused.query, OverloadRatio: overloadRatio})
+	if redirect == nil {
+		o.stepLookup(lookup.Refused{Query: refused.query, OverloadRatio: overloadRatio})
+		return
+	}
+	contacts := routing.FilterReferrals(refused.query.Contact, redirect)
+	if o.lookup.IsSeed(refused.query.Contact) {
+		o.fetcher.Directory.ReportReferral(contacts) // The next fetch then needs no seed, even if this one fails.
+	}
+	o.stepLookup(lookup.Redirected{Query: refused.query, Contacts: contacts})
 }
 
 func (o *operation) handleReply(received *exchange) {

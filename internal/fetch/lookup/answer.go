@@ -13,13 +13,14 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 	query, evidence := answer.Query, answer.Evidence
 	query.isAnswered, query.peer.isPending, l.hasAnswer = true, false, true
 	l.endRefusals(now)
+	l.releaseRedirectors()
 	l.allowance.ReservedTokens = min(l.allowance.ReservedTokens, routeTokens)
 	if l.isAfterSilence {
 		l.isAfterSilence = false
 		l.search.forgetSilence(query.peer.wave)
 	}
 	answer.resolveDelay = l.resolveDelay
-	l.config.Memory.observeAnswer(now, answer, slices.Contains(l.foundSeeds, query.Contact))
+	l.config.Memory.observeAnswer(now, answer, l.IsSeed(query.Contact))
 	reported := answer
 	answer.Contacts = promoteEquidistant(answer)
 	l.verdict.isOutsideAnchor = l.verdict.isOutsideAnchor || answer.IsOutsideAnchor
@@ -101,6 +102,7 @@ func (l *Lookup) addBusyPeer(now time.Time, answer Answered) {
 	slices.SortStableFunc(l.busyPeers, func(a, b busyPeer) int { return a.retryTime.Compare(b.retryTime) })
 	answer.Query.peer.isBusy = true
 	l.busyCount, l.busyTime, l.search.hasBusyPeer = l.busyCount+1, cmp.Or(l.busyTime, now), true
+	l.isContended = l.isContended || len(l.busyPeers) >= len(l.holders)+minBusyHolderCount
 	if l.round == 0 && !slices.ContainsFunc(l.queries, func(query *Query) bool { return !query.isAnswered }) {
 		l.search.nextWaveTime = now
 	}

@@ -41,10 +41,19 @@ func (l *Lookup) suspectsOutage() bool {
 	return l.config.Memory.HasAnswer() && !l.hasAnswer && l.config.LateSeedCount == 0 && !l.config.IsEndless
 }
 
+// knowsLivePeers reports whether the client has peers that do not all leave at once: contacts that have answered, or
+// enough seeds. Their silence shows an outage, whereas that of bootnodes may show an old network file.
+func (l *Lookup) knowsLivePeers() bool {
+	return l.config.Memory.HasAnswer() || len(l.foundSeeds) > spareSeedCount
+}
+
 // addFoundSeeds asks contacts at once if no peer has answered, so that a
 // directory of departed nodes costs no timeout. Otherwise they join later waves.
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	l.foundSeeds = append(l.foundSeeds, contacts...)
+	if l.isRedirected() && len(contacts) == 1 {
+		return // A further seed would only repeat the redirect.
+	}
 	added := l.addSeedPath(contacts)
 	if l.isRefused() {
 		l.search.followed = added
@@ -65,9 +74,9 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		return
 	}
 	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), l.countFirstSeeds()
-	if !l.config.Memory.HasAnswer() && len(l.queries) > 0 {
+	if !l.config.Memory.HasAnswer() {
 		// The name server's delay is the only measure of the link.
-		resolveDelay := min(max(now.Sub(l.queries[0].sendTime), initialRoundTrip/4), 2*initialRoundTrip)
+		resolveDelay := min(max(now.Sub(l.startTime), initialRoundTrip/4), 2*initialRoundTrip)
 		hedgeDelay = computeReplyTimeout(max(resolveDelay, initialRoundTrip/2))
 		l.resolveDelay = cmp.Or(l.resolveDelay, resolveDelay)
 	}

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -19,7 +20,11 @@ func startSeedLookup(kind content.Kind, resolveDelay time.Duration) (_ *Lookup, 
 	tested.Step(startTime, Timeout{})
 	askTime = startTime.Add(resolveDelay)
 	tested.Step(askTime, SeedsFound{[]wire.Contact{newContact(1), newContact(2), newContact(3)}})
-	return tested, tested.queries[1:], askTime
+	return tested, listSeedQueries(tested), askTime
+}
+
+func listSeedQueries(tested *Lookup) []*Query {
+	return slices.DeleteFunc(slices.Clone(tested.queries), func(query *Query) bool { return !tested.IsSeed(query.Contact) })
 }
 
 func TestFarFirstSeedDoesNotProlongTheWaitForTheOthers(t *testing.T) {

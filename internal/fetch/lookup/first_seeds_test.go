@@ -15,7 +15,7 @@ func startEightSeedLookup(kind content.Kind) (_ *Lookup, queries []*Query, askTi
 	for cell := 4; cell <= 8; cell++ {
 		tested.Step(askTime, SeedsFound{[]wire.Contact{newContact(cell)}})
 	}
-	return tested, slices.Clone(tested.queries[1:]), askTime
+	return tested, listSeedQueries(tested), askTime
 }
 
 func TestNewWalletAsksThreeSeedsForThePiece(t *testing.T) {
@@ -30,6 +30,18 @@ func TestNewWalletAsksThreeSeedsForThePiece(t *testing.T) {
 				t.Errorf("%v: request %d is %+v", kind, index, query.Request)
 			}
 		}
+	}
+}
+
+func TestNewWalletAsksBootnodesForAHeaderOnlyIfNoSeedResolves(t *testing.T) {
+	tested, queries, _ := startEightSeedLookup(content.KindHeader)
+	if len(tested.queries) != len(queries) {
+		t.Errorf("%d of %d requests went to seeds, expected all", len(queries), len(tested.queries))
+	}
+	unresolved, startTime := New(tested.config), time.Now()
+	_, dueTime := unresolved.Step(startTime, Timeout{})
+	if cells, _ := listAskedCells(unresolved, dueTime, Timeout{}); len(cells) == 0 || dueTime.Sub(startTime) != resolveTimeout {
+		t.Errorf("asked %d bootnodes after %v, expected some after %v", len(cells), dueTime.Sub(startTime), resolveTimeout)
 	}
 }
 

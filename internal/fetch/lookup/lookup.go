@@ -10,6 +10,7 @@
 package lookup
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -123,6 +124,9 @@ type Lookup struct {
 	// regionProbeCount requests have followed the later referrals of far seeds.
 	regionProbeCount int
 
+	// startTime is that of the first wave.
+	startTime time.Time
+
 	search *search
 	// round counts the backoffs, and failedSearchCount the searches whose owners had nothing to offer.
 	round, failedSearchCount int
@@ -144,6 +148,8 @@ type Lookup struct {
 	holders []wire.Contact
 	// busyTime is when a holder was first busy, or zero.
 	busyTime time.Time
+	// isContended is true once minBusyHolderCount more holders were busy than have offered the payload.
+	isContended bool
 
 	// replacementCount waves have replaced silent peers, and slotListCount requests have asked for slot peers.
 	replacementCount, slotListCount int
@@ -153,6 +159,7 @@ type Lookup struct {
 	isConcluded bool
 
 	refusals     refusals
+	redirects    redirects
 	seedFallback seedFallback
 
 	queries []*Query
@@ -197,6 +204,8 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 		event.Query.isAnswered, event.Query.peer.isPending = true, false
 	case Refused:
 		l.handleRefusal(now, event)
+	case Redirected:
+		l.handleRedirect(now, event)
 	case SeedsFound:
 		l.addFoundSeeds(now, event.Contacts)
 	case DemandChanged:
@@ -284,7 +293,9 @@ func (l *Lookup) advanceSearch(now time.Time) error {
 	if now.Before(l.search.nextWaveTime) {
 		return nil
 	}
-	if wave := l.takeWave(now); len(wave) > 0 {
+	isFirstWave := l.search.waveCount == 0
+	l.startTime = cmp.Or(l.startTime, now)
+	if wave := l.takeWave(now); len(wave) > 0 || isFirstWave && l.isResolvingSeeds() {
 		l.askPeers(now, wave, l.getCause())
 		if l.isResolvingSeeds() {
 			l.search.nextWaveTime = now.Add(resolveTimeout)
@@ -312,7 +323,7 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 		l.allowance.RenewTokens()
 	}
 	if l.startsFromSeeds() && !l.hasAnswer && l.round == 0 && l.search.waveCount > 0 {
-		l.search.followed = l.spareSeeds // They are likelier to be live than bootnodes.
+		l.search.followed = cmp.Or(l.redirects.named, l.spareSeeds) // They are likelier to be live than bootnodes.
 	}
 	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
 	if redirect := l.search.redirect; isRoundStart && l.round <= maxBusyRounds && redirect != nil && redirect.findUnasked() != nil {
@@ -331,7 +342,7 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 func (l *Lookup) scheduleRound(now time.Time) {
 	l.closeQueries(now, QueryTimeout)
 	tokenCount := l.countRoundTokens()
-	if l.allowance.AddTokens(tokenCount); !l.config.Memory.HasAnswer() {
+	if l.allowance.AddTokens(tokenCount); !l.knowsLivePeers() {
 		l.allowance.ReservedTokens = 0 // Most nodes of the network file may have left.
 	}
 	// The busy peers may be lying, so they only delay the next search.
@@ -353,6 +364,9 @@ func (l *Lookup) scheduleRound(now time.Time) {
 	l.hasMetSilence = l.hasMetSilence || l.isAfterSilence
 	if start := l.findLastRoundTime(now); !start.IsZero() && start.Before(l.search.nextWaveTime.Add(maxRoundShift)) {
 		minCount := minRoundTokens
+		if l.knowsLivePeers() {
+			minCount--
+		}
 		if !l.lastRoundTime.IsZero() {
 			minCount++ // No further round follows.
 		}
@@ -377,8 +391,8 @@ func (l *Lookup) countRoundTokens() int {
 		return minRoundTokens // Answers that do not count toward the quorum would otherwise pay for ever more.
 	case l.search.isOverloaded() && isKnown:
 		return max(min(l.answeredCount+l.busyCount, ownerCount), 1)
-	case l.busyCount+len(l.holders) == 0 && l.round > 1 && l.config.Memory.HasAnswer():
-		return max(l.answeredCount, 1) // Contacts that have answered do not all leave at once, so one request detects the end of an outage.
+	case l.busyCount+len(l.holders) == 0 && (l.round > 1 || !l.hasAnswer) && l.knowsLivePeers():
+		return max(l.answeredCount, 1) // One request detects the end of an outage.
 	default:
 		return max(l.answeredCount, minRoundTokens)
 	}
@@ -430,7 +444,7 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate, cause transport.Cau
 	if newest := l.getView(now); l.verdict.isAbsent(newest) && newest.isFresh() {
 		get.AcceptsAbsenceProof, get.ReferralCount = false, QuorumSize // Only witnesses are still missing.
 	}
-	if !l.busyTime.IsZero() {
+	if l.isContended || !l.busyTime.IsZero() && len(l.holders) == 0 {
 		get.WaitMilliseconds = uint16(min(now.Sub(l.busyTime).Milliseconds()+1, math.MaxUint16))
 	}
 	firstIndex := len(l.queries)

@@ -55,10 +55,7 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 	if !isRecent {
 		return nil
 	}
-	target := l.computeHolderTarget(number)
-	if l.question == CheckpointKey {
-		target = rand.Uint64() // The peers next to one position would get the polls of all clients.
-	}
+	target := l.computeHolderTarget()
 	var answered, reported []wire.Contact
 	for _, peer := range l.config.Memory.ListNearPeers(l.config.ReadWallClock(), target) {
 		switch {
@@ -75,20 +72,20 @@ func (l *Lookup) selectLikelyHolders() []wire.Contact {
 	return append(answered, reported...)
 }
 
-// computeHolderTarget returns the position by which the likely holders of block number are ranked. A wallet that
+// computeHolderTarget returns the position by which the likely holders are ranked. A wallet that
 // watches an address keeps one node for each slot, whose address token spares each request 1.2 kB of padding.
-func (l *Lookup) computeHolderTarget(number uint64) uint64 {
-	if l.question.Kind == content.KindBucket {
-		number = uint64(content.DecodeBucketQuery(l.question.Index).Prefix)
+func (l *Lookup) computeHolderTarget() uint64 {
+	if l.question.Kind != content.KindBucket {
+		return rand.Uint64() // The peers next to one position would get the requests of all wallets for a block.
 	}
-	return content.NumberID(number).Position()
+	return content.NumberID(uint64(content.DecodeBucketQuery(l.question.Index).Prefix)).Position()
 }
 
 // selectKnownSlotMembers returns the directory's nodes in the slot of block number, near or not. They have its run
 // ready, whereas an owner would compute it for longer than the lookup waits.
 func (l *Lookup) selectKnownSlotMembers(number uint64) []wire.Contact {
 	slot := wire.GetBlockSlot(number)
-	target := uint64(slot)<<(64-wire.SlotBits) | l.computeHolderTarget(number)>>wire.SlotBits
+	target := uint64(slot)<<(64-wire.SlotBits) | l.computeHolderTarget()>>wire.SlotBits
 	return slices.DeleteFunc(l.config.Directory.FindClosest(target, spareHolderCount), func(known wire.Contact) bool {
 		return wire.GetNodeSlot(known.Position) != slot
 	})
@@ -109,9 +106,8 @@ func (l *Lookup) prependLikelyHolders(seeds []wire.Contact) []wire.Contact {
 		l.lacksSlotPeers = false // A list has twice the size of the answer.
 	}
 	width := l.search.widths[0]
-	holders = holders[:min(len(holders), width+spareHolderCount)]
 	seeds = slices.DeleteFunc(seeds, func(seed wire.Contact) bool { return slices.Contains(holders, seed) })
-	return interleaveSeeds(holders, seeds, width)
+	return interleaveSeeds(holders[:min(len(holders), width+spareHolderCount)], seeds, width)
 }
 
 // startsWithSlot reports whether referral names the slot of the block first.

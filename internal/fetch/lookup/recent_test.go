@@ -75,6 +75,35 @@ func TestFirstWaveGoesToTheNearNodesOfTheSlot(t *testing.T) {
 	}
 }
 
+// sharedDirectory is the bootnodes of one network file, of which all wallets find the same ones closest.
+type sharedDirectory struct{ endlessDirectory }
+
+const closestCell = 200
+
+func (*sharedDirectory) FindClosest(uint64, int) []wire.Contact {
+	return []wire.Contact{{Position: closestCell<<56 + 1}}
+}
+
+func TestWalletsDoNotShareTheirFirstWaveForANewBlock(t *testing.T) {
+	for _, reference := range []content.Reference{byHash, content.ByNumber(testBlockCount - 20)} {
+		memory := new(Memory)
+		memory.observeAnswer(time.Now(), newReferral(16, 40, 32, 32, 200), false)
+		config := newRecentLookup(memory, content.KindBody, 0, false).config
+		config.Key.Reference = reference
+		config.Directory = new(sharedDirectory)
+		if cells, _ := listAskedCells(New(config), time.Now(), Timeout{}); slices.Contains(cells, closestCell) {
+			t.Errorf("%v: asked the cells %v, expected no contact of cell %d", reference, cells, closestCell)
+		}
+	}
+	firstHolders := map[wire.Contact]bool{}
+	for range 100 {
+		firstHolders[newRecentLookup(learnSlots(1), content.KindBody, testBlockCount-5, false).selectLikelyHolders()[0]] = true
+	}
+	if len(firstHolders) != wire.MaxPeersPerSlot {
+		t.Errorf("%d nodes of the slot were asked first, expected all %d", len(firstHolders), wire.MaxPeersPerSlot)
+	}
+}
+
 func TestSlotPeersAreNotPreferredForBlocksThatTheyLack(t *testing.T) {
 	for number, start := range map[uint64]wire.SlotStart{testBlockCount - 300: 1, testBlockCount - 5: wire.NewSlotStart(testBlockCount - 4)} {
 		if holders := newRecentLookup(learnSlots(start), content.KindBody, number, false).selectLikelyHolders(); len(holders) > 0 {

@@ -68,7 +68,8 @@ func (r *refusals) getRetryTime(hedgeDelay time.Duration) time.Time {
 }
 
 // IsOverloaded reports whether a peer has refused the lookup and none has answered it, or whether several
-// holders are still busy. Only the refusals of several peers count beyond maxUnconfirmedTime.
+// holders are still busy. Only the refusals of several peers count beyond maxUnconfirmedTime, and only if the client
+// has reached the mesh: a node has answered it, or a seed has refused it.
 func (l *Lookup) IsOverloaded(now time.Time) bool {
 	if len(l.busyPeers) >= minBusyHolderCount {
 		isRecent := now.Sub(l.busyPeers[len(l.busyPeers)-1].retryTime) < 2*QueryTimeout
@@ -76,22 +77,32 @@ func (l *Lookup) IsOverloaded(now time.Time) bool {
 	}
 	peers := l.refusals.peers
 	isConfirmed := slices.ContainsFunc(peers, func(peer *candidate) bool { return peer.contact != peers[0].contact })
-	return isConfirmed || l.isRefused() && now.Sub(l.refusals.firstTime) < maxUnconfirmedTime
+	hasReachedMesh := l.config.Memory.HasAnswer() || l.isRedirected() ||
+		slices.ContainsFunc(peers, func(peer *candidate) bool { return l.IsSeed(peer.contact) })
+	return isConfirmed && hasReachedMesh || l.isRefused() && now.Sub(l.refusals.firstTime) < maxUnconfirmedTime
 }
 
 func (l *Lookup) isRefused() bool { return len(l.refusals.peers) > 0 }
 
 func (l *Lookup) handleRefusal(now time.Time, refused Refused) {
 	query := refused.Query
+	if l.isRedirected() && l.IsSeed(query.Contact) {
+		l.handleRedirect(now, Redirected{Query: query})
+		return
+	}
+	l.closeRefusedQuery(query)
 	l.refusals.firstTime = cmp.Or(l.refusals.firstTime, now)
 	l.refusals.overloadRatio = refused.OverloadRatio
-	l.queries = slices.DeleteFunc(l.queries, func(open *Query) bool { return open == query })
-	l.actions = append(l.actions, CloseQuery{Query: query})
 	l.refusals.peers = append(l.refusals.peers, query.peer)
 	l.refusals.jitter = rand.Float64()
 	if l.hasAnswer {
 		l.endRefusals(now)
 	}
+}
+
+func (l *Lookup) closeRefusedQuery(query *Query) {
+	l.queries = slices.DeleteFunc(l.queries, func(open *Query) bool { return open == query })
+	l.actions = append(l.actions, CloseQuery{Query: query})
 }
 
 // endRefusals follows an answer. No peer refuses the further queries of the fetch.

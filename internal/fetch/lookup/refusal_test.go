@@ -15,7 +15,8 @@ func runRefusedLookup(buildEvent func(index int, query *Query) Event) (tested *L
 	start := time.Unix(1, 0)
 	tested = New(Config{
 		Key: content.Key{Kind: content.KindBody, Reference: content.ByNumber(1)}, Directory: new(endlessDirectory),
-		Memory: new(Memory), ReadWallClock: time.Now, IsExcluded: func(wire.Contact) bool { return false },
+		Memory:        &Memory{nearRoundTrip: initialRoundTrip}, // A node has answered an earlier fetch.
+		ReadWallClock: time.Now, IsExcluded: func(wire.Contact) bool { return false },
 	})
 	repliedCount := 0
 	for now := start; now.Sub(start) < 10*time.Second; now = now.Add(5 * time.Millisecond) {

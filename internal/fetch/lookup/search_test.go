@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -70,6 +71,32 @@ func TestPressureCausesFewRequests(t *testing.T) {
 	}
 	if count := len(runLookup(&shared, buildNoAnswer)); count < 10 || count > 23 {
 		t.Errorf("silence caused %d requests of a client without budget, expected 10 to 23", count)
+	}
+}
+
+func TestRequestsClaimContentionOnlyWithoutAHolderOrInACrowd(t *testing.T) {
+	const busy, held = wire.AvailabilityBusy, wire.AvailabilityHeld
+	for _, test := range []struct {
+		replies     []wire.Availability
+		isContended bool
+	}{
+		{[]wire.Availability{busy}, true},
+		{[]wire.Availability{busy, held}, false},
+		{[]wire.Availability{held, busy, busy}, false},
+		{[]wire.Availability{busy, busy, held}, true},
+	} {
+		trace := startReferralTrace(byHash, singleRegionMs)
+		for index, availability := range test.replies {
+			trace.Step(trace.getTime(80), Answered{
+				Query: trace.firstWave[index], Availability: availability, IsComplete: availability == held,
+				Evidence: &content.Evidence{IsProven: availability == held},
+			})
+		}
+		trace.Step(trace.getTime(500), Timeout{})
+		last := trace.queries[len(trace.queries)-1]
+		if slices.Contains(trace.firstWave, last) || last.Request.IsContended() != test.isContended {
+			t.Errorf("%+v: the latest request is %+v", test, last.Request)
+		}
 	}
 }
 

@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// The newest tipBlockCount blocks are asked of random contacts, because the closest ones would get all of their load.
-	tipBlockCount = 12
 	// The first wave has this many of the closest contacts before a random one.
 	hashClosestCount   = 3
 	numberClosestCount = 5
@@ -25,7 +23,7 @@ const (
 )
 
 // nearSeedIndexes are those of the near peers among the seeds. Every wave also has others, because near ones may collude.
-var nearSeedIndexes = []int{0, 1, 4, 6, 8}
+var nearSeedIndexes = []int{0, 1, 2, 6, 8}
 
 // selectSeeds returns the peers to start from, best first. Across regions, a
 // near peer and the near holders that it names answer sooner than a far holder.
@@ -68,7 +66,11 @@ func (l *Lookup) planQuorumWave(seeds []wire.Contact) []wire.Contact {
 func (l *Lookup) planBootstrapWave(seeds []wire.Contact) []wire.Contact {
 	if seedCount := l.config.LateSeedCount; seedCount > 0 {
 		// The more seeds there are, the less depends on the directory, whose nodes may all have left.
-		l.search.setFirstWidth(min(max(QuorumSize+spareSeedCount+1-seedCount, 1), QuorumSize))
+		width := min(max(QuorumSize+spareSeedCount+1-seedCount, 1), QuorumSize)
+		if seedCount > QuorumSize+spareSeedCount && l.startsFromSeeds() && !l.needsTransfer() {
+			width = 0 // The result waits for a quorum of the seeds, which one earlier answer would seldom complete.
+		}
+		l.search.setFirstWidth(width)
 		return seeds
 	}
 	if !l.isWalletRead() || l.config.IsEndless || l.question.Kind == content.KindBucket {
@@ -90,17 +92,20 @@ func (l *Lookup) selectContacts() []wire.Contact {
 		sampleCount = lateSeedCount
 	}
 	closest, sample := l.config.Directory.FindClosest(l.computeTarget(key), seedCount), l.config.Directory.SampleContacts(sampleCount)
-	if key == CheckpointKey {
+	// The wallets of one network file share their closest contacts, which would get all the load of a new block.
+	if _, isInSlot := l.getRecentNumber(wire.SlotDepth); isInSlot || key == CheckpointKey {
 		return slices.Concat(sample, closest)
+	}
+	if _, isByHash := key.Reference.Hash(); !isByHash {
+		return interleaveSeeds(closest, sample, numberClosestCount)
+	}
+	// Any hash may be that of a new block. Across regions, the closest contacts would save an old one little time.
+	memory := l.config.Memory
+	if l.isWalletRead() && l.search.isFirst && l.resolution == nil && memory.HasAnswer() && memory.hasRegions() {
+		return interleaveSeeds(closest, sample, 0)
 	}
 	// A random node in the first wave is the way out when a hot key saturates the closest ones.
-	if _, isByHash := key.Reference.Hash(); isByHash {
-		return interleaveSeeds(closest, sample, hashClosestCount)
-	}
-	if _, isRecent := l.getRecentNumber(tipBlockCount); isRecent {
-		return slices.Concat(sample, closest)
-	}
-	return interleaveSeeds(closest, sample, numberClosestCount)
+	return interleaveSeeds(closest, sample, hashClosestCount)
 }
 
 // interleaveSeeds returns leadingCount of closest, and then sample and the rest
