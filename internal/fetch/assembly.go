@@ -200,8 +200,8 @@ func (o *operation) assemblePiece(lastSender *holder, complete *variant) {
 
 // rejectInflatedSizes rejects the holders that announced more bytes than any
 // encoder makes of the result. They lose the race, so no segment exposes them.
-// A partial holder only repeats the claim of its source. A cache of an earlier release
-// does so without marking it, so the claim proves no forgery.
+// A partial holder only repeats the claim of its source. A complete one
+// never announces that size, because it passes on only what content.CanRelayManifest admits.
 func (o *operation) rejectInflatedSizes(result *Result) {
 	pieceSize := len(result.Header) + len(result.Body) + len(result.Receipts) + len(result.TileHashes)*len(result.Hash)
 	for _, candidate := range o.variants {
@@ -210,7 +210,7 @@ func (o *operation) rejectInflatedSizes(result *Result) {
 				continue
 			}
 			if size := claimant.reply.Layout.GetSize(); size > 2*pieceSize && claimant.evidence.ID() == result.Evidence.ID() && !o.isExcluded(claimant.query.Contact) {
-				o.rejectHolder(claimant, fmt.Errorf("announced %d bytes for a piece of %d", size, pieceSize))
+				o.rejectHolder(claimant, fmt.Errorf("%w: announced %d bytes for a piece of %d", content.ErrForged, size, pieceSize))
 			}
 		}
 	}

@@ -157,14 +157,13 @@ func TestFetchSurvivesMisbehavingFirstHolder(t *testing.T) {
 	})
 }
 
-func TestInflatedSizeIsBypassedAndCountedWithoutBan(t *testing.T) {
+func TestInflatedSizeIsBypassedAndBanned(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		f := newFixture(t, mesh, 100_000)
 		liar, honest := f.newSizeForger(ledger.MaxPieceSize), f.startPeers(1, f.newHolder())
 		liar.modifyReply = func(reply *wire.GetReply) { reply.Contacts = honest }
 		f.addSeeds(1, liar)
 		f.requireBlock(wire.PurposeBulk, time.Second)
-		testmesh.RequireEqual(t, "rejected count", f.fetcher.RejectedCount.Load(), 1)
-		testmesh.RequireEqual(t, "ban", f.IsBanned(f.seeds[0]), false)
+		f.requireBans(1)
 	})
 }

@@ -12,5 +12,6 @@
 
 **Test:** `TestHoldersPaddingIsNeitherStreamedNorCached`, `TestRunningFillServesNoPadding`.
 
-**The reader.** Caches of earlier releases still pass padded sizes on, so a Go fetch counts an inflated size without a ban: `TestInflatedSizeIsBypassedAndCountedWithoutBan`.
+**The reader.** While caches before e161c7d were supported, a Go fetch counted an inflated size without a ban. It bans again: `TestInflatedSizeIsBypassedAndBanned`. An honest complete holder stays within twice the decoded size plus 64 bytes a piece, and the limit includes twice the header.
+`TestSenderOfUnknownCheckpointFormatIsAvoidedForTwoMinutes` now covers the avoidance without a ban.
 A manifest can also claim 32 MiB for 1 kB. Reading the frame first would not help, because a run of one byte really has that size. A process verifies one such claim at a time: `TestInflatedSegmentsAreVerifiedOneAtATime`.
