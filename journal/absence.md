@@ -77,3 +77,15 @@ The first run of that probe showed no gain, with 289 against 213. It counted a f
 Reading the signer showed a second cause. It compared its head only once a second, so it refused a reorganization of equal length, and the bridge omitted all unconfirmed
 hashes until the next block. The signer now polls again before it refuses, and the bridge repeats a shortened checkpoint after 500 ms. That poll delayed the bridge's
 fallback by 40 ms. Counting the fallback's delay from the previous proposal removed that, but then a late refusal got the smaller of two prefixes signed, so late refusals keep the full delay.
+
+## The vote is gone
+
+Until clients before e161c7d lost their support, a node that had caught up still answered "absent" without a proof, for the second release's vote. No later client reads that value.
+Its rule went, with the catch-up timer that it needed. Each test keeps its fault, and now asserts that no node says "absent" without a proof.
+
+| Before | Now |
+| --- | --- |
+| `TestOnlyCoreAndClosestNodesReportAbsence` | `TestNoNodeReportsAbsenceWithoutProof` |
+| `TestAbsenceRequiresReconciliationAndLiveOwners` | `TestNoAbsenceWithoutProofAfterStartOrWithOwnersDown` |
+| `TestEarlierReleaseGetsNeitherStatementNorProof` | `TestStatementAndProofAreSentOnlyOnRequest` |
+| `TestOnlySavedRecordsAreRepairedAtLimitedPace` expected "absent" after the catch-up | It expects "unknown" |

@@ -155,7 +155,7 @@ func (m *crowdedMesh) startServer(host netip.Addr, key ed25519.PrivateKey, answe
 
 func (m *crowdedMesh) newServer(archive *replication.Archive, table *routing.Table) *serving.Server {
 	recent := serving.Recent{Headers: headers.New(headers.Node{}), Slots: slots.New(slots.Node{Table: table}), RefreshPeers: func(...wire.Contact) {}}
-	return serving.NewServer(archive, statesync.NewSlice(archive.Keeper, table, 0), table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, recent, func() bool { return true })
+	return serving.NewServer(archive, statesync.NewSlice(archive.Keeper, table, 0), table, uplink.New(uplinkRate, nil, func() []wire.Contact { return nil }), m.filler, recent)
 }
 
 func (m *crowdedMesh) startHonestNode() (self wire.Contact) {

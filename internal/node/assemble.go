@@ -82,7 +82,7 @@ func (n *node) buildParts() {
 	n.penalties = newPenalties(n.table, n.logger)
 	n.prober = routing.NewProber(n.ctx, n.endpoint, n.table, n)
 	n.syncer = statesync.NewSyncer(n.archive.Keeper, n.endpoint, n.streams, n.table, n.penalties.rejectState)
-	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus, n.observeRepair)
+	n.receiver = replication.NewReceiver(n.archive, config.Network.ID, n.GetStatus)
 	n.fetcher = &fetch.Fetcher{
 		Directory: tableDirectory{n}, Anchor: content.TrustRotatingSigners(n.archive.Keeper.Signers), BlockCountHint: config.Network.BlockCountHint, Now: time.Now,
 	}
@@ -95,7 +95,7 @@ func (n *node) buildParts() {
 		cache.Network{NodeKey: n.self.PublicKey, Endpoint: n.endpoint, Table: n.table, Fetcher: n.fetcher},
 		n.hasSpareCapacity)
 	n.buildRecent()
-	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.recent, n.isReconciled)
+	n.server = serving.NewServer(n.archive, n.shards.Slice, n.table, n.uplink, n.filler, n.recent)
 	n.server.IsCaughtUp = n.isCaughtUp.Load
 	n.server.IsSeed = slices.ContainsFunc(n.config.Network.Seeds, func(seed network.Seed) bool {
 		return seed.PublicKey == n.self.PublicKey

@@ -64,8 +64,6 @@ func (n *node) monitorWrites() {
 			n.logger.Error("cannot write to the data directory; declining offers until a test write succeeds",
 				"reason", fault.Reason, "error", fault.Error, "advice", fault.Advice)
 		}
-		// The node misses records during a fault, so it reports none as absent until it has caught up.
-		n.catchUpTime.Store(new(time.Now()))
 		if n.archive.ProbeWrites(); n.getWriteFault() == nil {
 			loggedReason = ""
 			n.logger.Info("the data directory is writable again; accepting offers", "duration", time.Since(fault.Since).Round(time.Second))

@@ -57,7 +57,7 @@ func (n *node) joinMesh(ctx context.Context) bool {
 	}
 	n.repairer.RunPass(n.ctx)
 	n.controller.UpdateLimits()
-	n.readyTime.Store(new(time.Now()))
+	n.hasJoined.Store(true)
 	n.logger.Info("joined the mesh", "peers", n.table.CountUsable(time.Now()), "blocks", n.archive.GetState().Version().Size)
 	n.tasks.Go(n.monitorDuplicates)
 	n.tasks.Go(func() { timing.RepeatAligned(n.ctx, routing.PartnerSampleInterval, n.probeSamples) })

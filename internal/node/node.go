@@ -94,13 +94,11 @@ type node struct {
 	self      wire.Contact
 	startTime time.Time
 	bootEpoch uint32
-	// isCaughtUp is set once the node has its peers' state, which precedes readyTime.
+	// isCaughtUp is set once the node has its peers' state, which precedes hasJoined.
 	isCaughtUp atomic.Bool
-	// readyTime is nil while the node is syncing.
-	readyTime atomic.Pointer[time.Time]
-	// catchUpTime is when a neighbor last sent what the node missed before its start, or nil.
-	catchUpTime atomic.Pointer[time.Time]
-	announcer   announcer
+	// hasJoined is false while the node is syncing.
+	hasJoined atomic.Bool
+	announcer announcer
 
 	duplicateAddress atomic.Pointer[netip.AddrPort]
 

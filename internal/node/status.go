@@ -1,21 +1,12 @@
 package node
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/internal/p2p/reachability"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport/uplink"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
-)
-
-const (
-	// firstOfferDelay exceeds the time that neighbors take to notice what a new node lacks.
-	firstOfferDelay = 4 * time.Second
-	// catchUpQuietTime exceeds the pause between a neighbor's batches. A node that
-	// has been sent nothing for that long has caught up.
-	catchUpQuietTime = 40 * time.Second
 )
 
 // GetContact implements routing.Identity.
@@ -73,7 +64,7 @@ func (n *node) getFlags() wire.Flags {
 	if n.repairer.GetSummary().IsCutOff {
 		flags |= wire.FlagCutOff
 	}
-	if n.readyTime.Load() == nil {
+	if !n.hasJoined.Load() {
 		flags |= wire.FlagSyncing
 	}
 	if n.archive.GetUsage().WriteFault != nil {
@@ -87,24 +78,10 @@ func (n *node) getFlags() wire.Flags {
 
 // isReady reports whether the node has joined the mesh, still has a peer, and can store records.
 func (n *node) isReady() bool {
-	return n.readyTime.Load() != nil && n.archive.GetUsage().WriteFault == nil && n.table.CountUsable(time.Now()) > 0 && !n.getDuplicateAddress().IsValid()
+	return n.hasJoined.Load() && n.archive.GetUsage().WriteFault == nil && n.table.CountUsable(time.Now()) > 0 && !n.getDuplicateAddress().IsValid()
 }
 
 // ObservePong implements routing.Identity.
 func (n *node) ObservePong(peer wire.Contact, pong *wire.Pong) {
 	n.syncer.ObserveStatus(peer, &pong.Status)
-}
-
-// observeRepair extends the node's catch-up, unless that has ended.
-func (n *node) observeRepair() {
-	if latest := cmp.Or(n.catchUpTime.Load(), n.readyTime.Load()); latest != nil && time.Since(*latest) < catchUpQuietTime {
-		n.catchUpTime.Store(new(time.Now()))
-	}
-}
-
-func (n *node) isReconciled() bool {
-	readyTime, catchUpTime := n.readyTime.Load(), n.catchUpTime.Load()
-	return readyTime != nil && time.Since(*readyTime) >= firstOfferDelay &&
-		(catchUpTime == nil || time.Since(*catchUpTime) >= catchUpQuietTime) &&
-		!n.archive.HasOnlyRepairReserve() && !n.getFlags().Has(wire.FlagFull|wire.FlagLeaving)
 }

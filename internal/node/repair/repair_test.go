@@ -173,7 +173,7 @@ func TestOnlySavedRecordsAreRepairedAtLimitedPace(t *testing.T) {
 			waitForCopies(t, 2*time.Minute, added, 1, history.Records...)
 			time.Sleep(time.Minute)
 			added[0].Exchange(&wire.Get{Hash: new(ledger.Hash)}, &reply)
-			testmesh.RequireEqual(t, "availability after the catch-up", reply.Availability, wire.AvailabilityAbsent)
+			testmesh.RequireEqual(t, "availability after the catch-up", reply.Availability, wire.AvailabilityUnknown)
 		})
 	}
 }

@@ -11,10 +11,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 	"github.com/nuvola-mesh/nuvola/ledger"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
-func TestOnlyCoreAndClosestNodesReportAbsence(t *testing.T) {
+func TestNoNodeReportsAbsenceWithoutProof(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, history := mesh.StartNodes(32, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
 		nodes[0].StoreRecords(history.State, history.Records...)
@@ -23,8 +22,7 @@ func TestOnlyCoreAndClosestNodesReportAbsence(t *testing.T) {
 		slices.SortFunc(nodes, func(a, b *testmesh.Node) int { return cmp.Compare(a.Position^target, b.Position^target) })
 		for rank, asked := range nodes {
 			reply := sendGet(asked, content.KindHeader, content.ByHash(ledger.Hash{1}))
-			isOwner := rank < network.SavedCopies || asked.Position^target <= asked.FetchStatus().CoreRadius
-			testmesh.RequireEqual(t, fmt.Sprintf("absence at rank %d", rank), reply.Availability == wire.AvailabilityAbsent, isOwner)
+			testmesh.RequireEqual(t, fmt.Sprintf("availability at rank %d", rank), reply.Availability, wire.AvailabilityUnknown)
 			testmesh.RequireEqual(t, "referral kind", reply.ReferralKind, wire.ReferralOwners)
 		}
 	})

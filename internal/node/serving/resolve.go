@@ -20,8 +20,6 @@ type resolution struct {
 	isCommitted bool
 	// entry is the requested record, if the node has it and the envelope proves it.
 	entry *cache.Entry
-	// isReplaced is true if the node has the record, but its state has another block at that number.
-	isReplaced bool
 }
 
 func newBlockResolution(hash ledger.Hash) resolution {
@@ -114,9 +112,7 @@ func (s *Server) resolveHash(state *commitment.State, kind content.Kind, hash le
 	}
 	// A record that is neither old nor among the recent hashes is not committed.
 	if entry.Number >= state.FirstRecentNumber() {
-		found := newBlockResolution(hash)
-		_, found.isReplaced = state.GetSignedHash(entry.Number)
-		return found
+		return newBlockResolution(hash)
 	}
 	return proveBlock(state, entry.Number, hash, entry.TileProof, entry)
 }

@@ -15,7 +15,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/replication"
 	"github.com/nuvola-mesh/nuvola/internal/storage/statesync"
-	"github.com/nuvola-mesh/nuvola/network"
 )
 
 const (
@@ -39,26 +38,24 @@ type Server struct {
 	IsSeed  bool
 	Metrics Metrics
 
-	index   *statesync.Slice
-	archive *replication.Archive
-	table   *routing.Table
-	uplink  *uplink.Uplink
-	// isReconciled reports whether the node holds everything that it should.
-	isReconciled func() bool
-	readCache    *cache.Cache
-	headerCache  *cache.Cache
-	itemCache    *cache.Cache
-	bucketCache  *cache.Cache
-	filler       *cache.Filler
-	recent       Recent
-	tracker      *tracker
-	admission    admission
+	index       *statesync.Slice
+	archive     *replication.Archive
+	table       *routing.Table
+	uplink      *uplink.Uplink
+	readCache   *cache.Cache
+	headerCache *cache.Cache
+	itemCache   *cache.Cache
+	bucketCache *cache.Cache
+	filler      *cache.Filler
+	recent      Recent
+	tracker     *tracker
+	admission   admission
 }
 
 // NewServer returns the server of a node.
-func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, recent Recent, isReconciled func() bool) *Server {
+func NewServer(archive *replication.Archive, index *statesync.Slice, table *routing.Table, sender *uplink.Uplink, filler *cache.Filler, recent Recent) *Server {
 	return &Server{
-		archive: archive, index: index, table: table, uplink: sender, filler: filler, recent: recent, isReconciled: isReconciled,
+		archive: archive, index: index, table: table, uplink: sender, filler: filler, recent: recent,
 		readCache: cache.New(readCacheSize), headerCache: cache.New(headerCacheSize), tracker: newTracker(),
 		itemCache: cache.New(itemCacheSize), bucketCache: cache.New(bucketCacheSize), Metrics: newMetrics(),
 	}
@@ -137,9 +134,6 @@ func (s *Server) buildGetReply(from requester, request *wire.Get, found resoluti
 	if found.entry != nil {
 		s.announcePayload(reply, from, request, found, replyLimit)
 	} else {
-		if s.isAbsent(found) {
-			reply.Availability = wire.AvailabilityAbsent
-		}
 		s.addReferral(reply, request, found, int(request.ReferralCount), replyLimit)
 		s.addFarRegions(reply, request, found, replyLimit)
 	}
@@ -242,14 +236,4 @@ func (s *Server) BuildReply(key content.Key) *content.Reply {
 func (s *Server) HasFinalPiece(key content.Key) bool {
 	found := s.resolveKey(key)
 	return found.entry != nil && found.envelope.Number < s.archive.GetState().Version().Size
-}
-
-// isAbsent reports whether the node can say that it would hold the record if
-// it were saved, which only its core and the closest nodes must. It cannot
-// while enough nodes to hold every copy are down.
-func (s *Server) isAbsent(found resolution) bool {
-	position := found.id.Position()
-	return s.isReconciled() && s.archive.Covers(position) && (found.isReplaced || !s.archive.Has(found.id)) &&
-		(position^s.table.GetPosition() <= s.archive.CoreRadius.Load() || s.table.IsAmongClosest(position, network.SavedCopies, time.Now())) &&
-		s.table.CountDown(position, 2*network.SavedCopies) < network.SavedCopies
 }

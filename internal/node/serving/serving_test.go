@@ -70,7 +70,7 @@ func TestReplacedBlockIsNoLongerServed(t *testing.T) {
 	})
 }
 
-func TestAbsenceRequiresReconciliationAndLiveOwners(t *testing.T) {
+func TestNoAbsenceWithoutProofAfterStartOrWithOwnersDown(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		nodes, history := mesh.StartNodes(network.SavedCopies+1, nil), testmesh.NewLedger(t, mesh.Signers, 1, 1, 100)
 		getAvailability := func() wire.Availability {
@@ -78,12 +78,12 @@ func TestAbsenceRequiresReconciliationAndLiveOwners(t *testing.T) {
 		}
 		testmesh.RequireEqual(t, "availability after the start", getAvailability(), wire.AvailabilityUnknown)
 		nodes[0].StoreRecords(history.State, history.Records...) // Nodes that share a record probe each other every minute.
-		for index, expected := range []wire.Availability{wire.AvailabilityAbsent, wire.AvailabilityUnknown} {
+		for index := range 2 {
 			for _, stopped := range nodes[1 : network.SavedCopies+index] {
 				stopped.Stop()
 			}
 			time.Sleep(2 * time.Minute)
-			testmesh.RequireEqual(t, fmt.Sprintf("availability with %d owners down", network.SavedCopies-1+index), getAvailability(), expected)
+			testmesh.RequireEqual(t, fmt.Sprintf("availability with %d owners down", network.SavedCopies-1+index), getAvailability(), wire.AvailabilityUnknown)
 		}
 	})
 }

@@ -144,7 +144,7 @@ func (m *slotMesh) startMember(position uint64, kind behavior, isOwner bool) *me
 	recent := serving.Recent{Headers: headers.New(headers.Node{}), Slots: added.keeper, RefreshPeers: func(...wire.Contact) {}}
 	filler := cache.NewFiller(m.t.Context(), 0, cache.Network{}, func() bool { return false })
 	index := statesync.NewSlice(archive.Keeper, added.table, 0)
-	added.server = serving.NewServer(archive, index, added.table, added.uplink, filler, recent, func() bool { return false })
+	added.server = serving.NewServer(archive, index, added.table, added.uplink, filler, recent)
 	return added
 }
 

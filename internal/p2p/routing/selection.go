@@ -109,17 +109,3 @@ func (t *Table) IsAmongClosest(target uint64, count int, now time.Time) bool {
 	}, nil)
 	return t.IsNeighbor(target) && (len(closest) < count || t.self^target < closest[count-1].Position^target)
 }
-
-// CountDown returns how many of the count peers closest to target are down.
-func (t *Table) CountDown(target uint64, count int) (downCount int) {
-	for peer := range t.WalkClosest(target) {
-		count--
-		if count < 0 {
-			break
-		}
-		if !peer.DownSince.IsZero() {
-			downCount++
-		}
-	}
-	return downCount
-}

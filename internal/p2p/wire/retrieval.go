@@ -128,7 +128,7 @@ type Availability uint8
 const (
 	// AvailabilityUnknown means that the node lacks the piece and cannot tell whether it exists.
 	AvailabilityUnknown Availability = iota
-	// AvailabilityAbsent means that the node would hold the piece if it were saved, and does not.
+	// AvailabilityAbsent accompanies content.Envelope.AbsenceProof. Nodes of e161c7d also send it without one, which shows nothing.
 	AvailabilityAbsent
 	// AvailabilityHeld means that the node serves the piece.
 	AvailabilityHeld

@@ -19,7 +19,7 @@ func TestSummariesAgreeWithInventories(t *testing.T) {
 		testmesh.RequireNoError(t, archive.SetRadius(7<<61))
 		archive.WithdrawRecords(history.Records[0].ID(), history.Records[1].ID())
 		getStatus := func() wire.Status { return wire.Status{CoreRadius: 1 << 60} }
-		receiver := replication.NewReceiver(archive, mesh.Config.ID, getStatus, nil)
+		receiver := replication.NewReceiver(archive, mesh.Config.ID, getStatus)
 		var distances []uint64
 		for _, listed := range history.Records {
 			distances = append(distances, archive.GetDistance(listed.ID().Position()))

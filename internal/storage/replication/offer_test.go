@@ -46,7 +46,7 @@ func newFixture(t *testing.T, mesh *testmesh.Mesh, capBytes int64, blockCount in
 	}
 	receiver := replication.NewReceiver(f.archive, mesh.Config.ID, func() wire.Status {
 		return wire.Status{Flags: wire.Flags(f.flags.Load()), Version: wire.NewVersion(f.archive.GetState().Version())}
-	}, func() {})
+	})
 	f.receiver = receiver
 	f.contact = mesh.StartPeer(testmesh.Script{
 		PrivateKey: f.archive.PrivateKey(),

@@ -39,15 +39,13 @@ type Receiver struct {
 	networkID    [32]byte
 	admission    admission
 	decodeBudget *decodeBudget
-	// onRepair is called when a neighbor has sent records that the node lacked.
-	onRepair func()
 }
 
 // NewReceiver returns the receiver of the node with the given archive and status.
-func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status, onRepair func()) *Receiver {
+func NewReceiver(archive *Archive, networkID [32]byte, getStatus func() wire.Status) *Receiver {
 	suspensionEnds, _ := simplelru.NewLRU[netip.AddrPort, time.Time](maxSuspendedSenders, nil)
 	return &Receiver{
-		archive: archive, getStatus: getStatus, networkID: networkID, onRepair: onRepair,
+		archive: archive, getStatus: getStatus, networkID: networkID,
 		decodeBudget:    newDecodeBudget(),
 		inventoryServer: inventoryServer{archive: archive, getStatus: getStatus, firstLogID: rand.Uint32()},
 		admission: admission{
@@ -91,9 +89,6 @@ func (r *Receiver) ReceiveOffer(offer *wire.Offer, stream transport.Stream) erro
 	}
 	proofs := make([][]byte, len(offer.Items))
 	records, err := r.receiveRecords(stream, offer, verdicts, proofs)
-	if !offer.IsPublished && len(records) > 0 {
-		r.onRepair()
-	}
 	r.admission.retainClaim(granted)
 	// What arrived before a failure is verified, and worth keeping. A failed write
 	// starts a write fault in the store, during which admission declines offers.

@@ -8,11 +8,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/storage/store"
 )
 
-// HasOnlyRepairReserve reports whether the node declines all copies without wire.OfferItem.IsRestoring.
-func (a *Archive) HasOnlyRepairReserve() bool {
-	return a.hasOnlyRepairReserve(a.GetFill(), 0)
-}
-
 func (a *Archive) hasOnlyRepairReserve(fill placement.Fill, incomingBytes int64) bool {
 	fill.Used += incomingBytes
 	return fill.HasOnlyRepairReserve(a.TrimmableBytes.Load(), a.IsReserveDepleted.Load())

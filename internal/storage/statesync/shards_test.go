@@ -84,7 +84,7 @@ func TestShardsSpreadFromOneNodeAndFollowTheLedger(t *testing.T) {
 	})
 }
 
-func TestEarlierReleaseGetsNeitherStatementNorProof(t *testing.T) {
+func TestStatementAndProofAreSentOnlyOnRequest(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		asked := mesh.StartNodes(2, nil)[0]
 		asked.StoreRecords(mesh.Signers.BuildState(t, indexedHashes[:300], nil))
@@ -93,8 +93,8 @@ func TestEarlierReleaseGetsNeitherStatementNorProof(t *testing.T) {
 		var reply wire.GetReply
 		asked.Exchange(new(wire.GetState), &state)
 		asked.Exchange(&wire.Get{Hash: &unknownHashes[0]}, &reply)
-		testmesh.RequireEqual(t, "size of the new fields", len(state.Statement)+len(state.ShardRoots)+len(reply.Envelope.AbsenceProof), 0)
-		testmesh.RequireEqual(t, "availability", reply.Availability, wire.AvailabilityAbsent)
+		testmesh.RequireEqual(t, "size of the optional fields", len(state.Statement)+len(state.ShardRoots)+len(reply.Envelope.AbsenceProof), 0)
+		testmesh.RequireEqual(t, "availability", reply.Availability, wire.AvailabilityUnknown)
 	})
 }
 
