@@ -20,8 +20,8 @@ const (
 	maxSlotStatusAge    = 40 * time.Minute
 	// A syncing peer is ready within syncingStatusAge, unless a whole mesh starts.
 	syncingStatusAge = 10 * time.Second
-	// freshPeerFactor times the peers of one referral are kept fresh, and take turns.
-	// Renewing all near peers would cost more probes than the rest of the table.
+	// Only the peers of one referral are renewed, and those that gossip has reached take turns with them. Below
+	// minSamplingDepth a seed has no samples to spread its wallets, so freshPeerFactor times as many are.
 	freshPeerFactor = 2
 )
 
@@ -75,49 +75,78 @@ func (t *Table) SampleSlotMembers(count int, now time.Time) (members []wire.Cont
 	return members, nodeCount / wire.SlotCount * keeperCount / usableCount
 }
 
-// SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber
-// on, nearest first, and among equals those with a fresh status and a report from after an outage.
+// peerRanking has the peers with the lowest ranks, lowest first, up to the capacity of its slices.
+type peerRanking struct {
+	peers []*Peer
+	ranks []time.Duration
+}
+
+func newPeerRanking(capacity int) peerRanking {
+	return peerRanking{make([]*Peer, 0, capacity), make([]time.Duration, 0, capacity)}
+}
+
+// excludesRank reports whether the ranking is full of peers with ranks under rank.
+func (r *peerRanking) excludesRank(rank time.Duration) bool {
+	return len(r.ranks) == cap(r.ranks) && (len(r.ranks) == 0 || r.ranks[len(r.ranks)-1] < rank)
+}
+
+func (r *peerRanking) addPeer(peer *Peer, rank time.Duration) {
+	if index, _ := slices.BinarySearch(r.ranks, rank); index < cap(r.ranks) {
+		keptCount := min(len(r.ranks), cap(r.ranks)-1)
+		r.peers = slices.Insert(r.peers[:keptCount], index, peer)
+		r.ranks = slices.Insert(r.ranks[:keptCount], index, rank)
+	}
+}
+
+// rankSlotPeers returns the best holderCount holders of slot from firstNumber on, and up to staleCount stale peers
+// that rank among them. An outage makes each peer stale until it answers, or a report omits it.
+func (t *Table) rankSlotPeers(
+	slot int, firstNumber uint64, holderCount, staleCount int, now time.Time,
+) (holders []*Peer, stale []wire.Contact) {
+	holderRanking, staleRanking := newPeerRanking(holderCount), newPeerRanking(staleCount)
+	isOutageSettled := now.After(t.reports.outageTime)
+	for _, peer := range t.getSlotPeers(slot) {
+		rank := cmp.Or(peer.minRoundTrip.value, time.Hour)
+		if !t.isNear(peer) {
+			rank += NearMargin
+		}
+		if holderRanking.excludesRank(rank) || !peer.Status.KeepsHeaders || !peer.isCounted(now) {
+			continue
+		}
+		// A stale peer follows the fresh ones of its region, so a small gain in round trip causes no probe.
+		// Its jitter is fixed, so the referrals during a renewal add no others.
+		if peer.isSlotStatusStale(now) || isOutageSettled && peer.getEvidenceTime().Before(t.reports.outageTime) {
+			rank += NearMargin + time.Duration((peer.Position^t.secret)%uint64(roundTripJitter))
+			staleRanking.addPeer(peer, rank)
+		} else {
+			rank += rand.N(roundTripJitter)
+		}
+		if peer.Status.SlotStart.Covers(firstNumber) {
+			holderRanking.addPeer(peer, rank)
+		}
+	}
+	for index, peer := range staleRanking.peers {
+		if !holderRanking.excludesRank(staleRanking.ranks[index]) {
+			stale = append(stale, peer.Contact)
+		}
+	}
+	return holderRanking.peers, stale
+}
+
+// SelectSlotPeers returns up to count live peers that hold the blocks of slot from firstNumber on: near ones
+// first, and among those the ones with a fresh status and a short round trip.
 // Near samples replace most of them. It also returns the peers whose status should be renewed.
 func (t *Table) SelectSlotPeers(
 	slot int, firstNumber uint64, count int, now time.Time,
 ) (selected []wire.SlotPeer, stale []wire.Contact) {
-	type rankedPeer struct {
-		*Peer
-		rank time.Duration
-	}
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	peers := t.getSlotPeers(slot)
-	ranked := make([]rankedPeer, 0, len(peers))
-	for _, peer := range peers {
-		if peer.Status.KeepsHeaders && peer.isCounted(now) {
-			added := rankedPeer{peer, cmp.Or(peer.minRoundTrip.value, time.Hour) + rand.N(roundTripJitter)}
-			if peer.isSlotStatusStale(now) {
-				added.rank += roundTripJitter
-			}
-			if peer.getEvidenceTime().Before(t.reports.outageTime) {
-				added.rank += roundTripJitter / 2
-			}
-			ranked = append(ranked, added)
-		}
+	freshCount := count
+	if t.depth < minSamplingDepth {
+		freshCount *= freshPeerFactor
 	}
-	slices.SortFunc(ranked, func(a, b rankedPeer) int { return cmp.Compare(a.rank, b.rank) })
-	holderCount := 0
-	holders := make([]*Peer, 0, count)
-	for _, peer := range ranked {
-		if holderCount == freshPeerFactor*count {
-			break
-		}
-		if len(stale) < count && peer.isSlotStatusStale(now) {
-			stale = append(stale, peer.Contact)
-		}
-		if !peer.Status.SlotStart.Covers(firstNumber) {
-			continue
-		}
-		if holderCount++; holderCount <= count {
-			holders = append(holders, peer.Peer)
-		}
-	}
+	holders, stale := t.rankSlotPeers(slot, firstNumber, freshCount, count, now)
+	holders = holders[:min(len(holders), count)]
 	for _, peer := range t.mixSlotSamples(holders, slot, firstNumber, count, now) {
 		roundTrip := min(cmp.Or(peer.minRoundTrip.value, time.Hour)/wire.RoundTripUnit, math.MaxUint8)
 		selected = append(selected, wire.SlotPeer{
