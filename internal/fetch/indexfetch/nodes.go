@@ -32,6 +32,8 @@ const (
 	minSilenceTimeout = time.Second
 	// noAnswerTimeout leaves the rest of a read's time to the entry nodes.
 	noAnswerTimeout = 4 * time.Second
+	// A search that starts within maxQueryGap after an answer continues a query which the nodes have admitted.
+	maxQueryGap = time.Second
 )
 
 var (
@@ -121,9 +123,14 @@ func runSearch[Reply any](
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	responses := make(chan *response[Reply])
+	startTime := time.Now()
 	askPeer := func(peer wire.Contact, request wire.Request, timeout time.Duration) {
+		requester := s.requester
+		if !s.peers.hasAnswerSince(startTime.Add(-maxQueryGap)) {
+			requester = requester.AsInitial(time.Since(startTime))
+		}
 		ended := &response[Reply]{peer: peer}
-		ended.err = s.requester.ExchangeOnce(ctx, peer, request, &ended.reply, expectedReplySize, timeout)
+		ended.err = requester.ExchangeOnce(ctx, peer, request, &ended.reply, expectedReplySize, timeout)
 		select {
 		case responses <- ended:
 		case <-ctx.Done():

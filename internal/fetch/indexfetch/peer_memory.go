@@ -28,6 +28,8 @@ type peerMemory struct {
 	unanswered *simplelru.LRU[wire.Contact, time.Time]
 	// holders spare the further buckets of a busy address their lookups.
 	holders *simplelru.LRU[content.ID, wire.Contact]
+	// answerTime is that of the latest answer.
+	answerTime time.Time
 }
 
 // lock returns the function that unlocks.
@@ -53,6 +55,12 @@ func (m *peerMemory) recordAnswer(peer wire.Contact) {
 	defer m.lock()()
 	m.unanswered.Remove(peer)
 	m.responders.Add(peer, struct{}{})
+	m.answerTime = time.Now()
+}
+
+func (m *peerMemory) hasAnswerSince(earliestTime time.Time) bool {
+	defer m.lock()()
+	return m.answerTime.After(earliestTime)
 }
 
 // isUnansweredSince reports whether peer has left a request from before overdueTime unanswered.

@@ -9,7 +9,7 @@ import (
 )
 
 // ExchangeOnce is ExchangeWithTimeouts with one attempt, for a caller that has other peers to ask. It returns ErrBusy
-// as soon as the peer says so.
+// as soon as the peer says so, or refuses an initial request.
 func (r Requester) ExchangeOnce(
 	ctx context.Context, peer wire.Contact, request wire.Request, reply any,
 	expectedReplySize int, timeout time.Duration,
@@ -19,7 +19,7 @@ func (r Requester) ExchangeOnce(
 	var message reassembly
 	call, err := r.Start(peer, request, expectedReplySize, func(fragment Fragment) {
 		var data []byte
-		if !fragment.IsBusy() {
+		if !fragment.IsBusy() && !fragment.IsRefusal() {
 			if !message.addFragment(fragment) {
 				return
 			}

@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"errors"
 	"net/netip"
 	"sync"
 	"sync/atomic"
@@ -129,4 +130,27 @@ func TestRefusedReadsOfManyHostsStartSheddingAndThoseOfOneDoNot(t *testing.T) {
 			testmesh.RequireEqual(t, "IsShortOfCPU", endpoint.IsShortOfCPU(), false)
 		})
 	}
+}
+
+func TestExchangeOnceTakesARefusalAsBusy(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		peer := startSlowPeer(mesh, 0)
+		requester := mesh.Requester.Endpoint.AsInitial(7 * time.Second)
+		busyCount := 0
+		var asking sync.WaitGroup
+		asking.Go(func() {
+			time.Sleep(4 * time.Second)
+			for range 20 {
+				err := requester.ExchangeOnce(t.Context(), peer.Contact, new(wire.GetState), new(wire.Pong), 0, 50*time.Millisecond)
+				if errors.Is(err, transport.ErrBusy) {
+					busyCount++
+				}
+			}
+		})
+		runLoads(t, peer.Contact, 0, 5*time.Second, newInitialLoad(mesh, serviceTime/2, 0))
+		asking.Wait()
+		if busyCount < 10 {
+			t.Errorf("%d of 20 exchanges ended with ErrBusy, expected most", busyCount)
+		}
+	})
 }
