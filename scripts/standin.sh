@@ -24,7 +24,7 @@ readonly preparation_seconds=12
 readonly entry_count=8 silenced_stable_count=3
 readonly max_bootnode_count=2048
 readonly coordinator_port=8500 entry_port=8600 first_bridge_port=8650 first_signer_port=8700 signer_count=4
-# Only this share of the hosts run signers and bridges, and as many run clients. All run nodes.
+# Only this share of the hosts run signers, and as many run clients. All run nodes.
 readonly fast_percent=75
 # The newest blocks are published first, so that nodes have their recent headers and slots when a load starts.
 readonly newest_block_count=8192
@@ -216,11 +216,13 @@ list_ranges() {
 
 # The bridges share each range, and exit with 0 once all of it is saved. Forwarding would cost the hosts more CPU.
 publish_ledger() {
-  local range port=$first_bridge_port peer_urls
-  is_fast || return 0
+  local range port=$first_bridge_port peer_urls bridge_count
+  # A bridge sends as fast as its host's tunnel. Production's nodes saturate the slow hosts without one.
+  if is_production; then bridge_count=$fast_count; else bridge_count=$(wc -l <"$work_directory/speeds"); fi
+  ((host_index < bridge_count)) || return 0
   for range in $(list_ranges); do
-    peer_urls=$(head -n "$fast_count" "$work_directory/speeds" | sed "s|.* \(.*\)|http://\1:$port|" | paste -sd ,)
-    start_service bridge bridge-1 --link "$bridge_link" --range "$range" --part "$host_index/$fast_count" \
+    peer_urls=$(head -n "$bridge_count" "$work_directory/speeds" | sed "s|.* \(.*\)|http://\1:$port|" | paste -sd ,)
+    start_service bridge bridge-1 --link "$bridge_link" --range "$range" --part "$host_index/$bridge_count" \
       --metrics-listen "$address:$((port++))" --peers "$peer_urls" --forward=false
     if wait $!; then echo "$range" >>"$work_directory/saved-ranges"; fi
   done
