@@ -10,11 +10,11 @@ import (
 const (
 	// Two peers whose round trips differ by up to regionTolerance may be in one region.
 	regionTolerance = NearMargin / 4
-	// One of contactsPerRegion is live in 91% of the cases while 30% of the nodes are down.
-	contactsPerRegion = 2
-	// Among the regionCandidateCount closest peers of a target, a region with 5% of the nodes has two in 84% of the
-	// cases, and one in 96%.
-	regionCandidateCount = 64
+	// One of contactsPerRegion is live in 97% of the cases while 30% of the nodes are down.
+	contactsPerRegion = 3
+	// A region with 5% of the nodes has 3% of a table with near buckets, and then two of the regionCandidateCount
+	// closest peers of a target in 98% of the cases.
+	regionCandidateCount = 192
 )
 
 // AddFarRegions appends up to maxCount peers to referral, at the far round trips that it lacks. A client can tell from

@@ -25,15 +25,15 @@ func buildRegionTable(roundTripsMs ...time.Duration) (table *Table, contacts []w
 	return table, contacts
 }
 
-func TestReferralGainsTwoContactsOfEachFarRegion(t *testing.T) {
+func TestReferralGainsContactsOfEachFarRegion(t *testing.T) {
 	table, contacts := buildRegionTable(32, 200, 36, 204, 200, 100, 100, 104, 224, 220, 220)
 	for name, test := range map[string]struct {
 		slotBlock       *uint64
 		maxCount        int
 		expectedIndexes []int
 	}{
-		"closest first":      {nil, 6, []int{5, 8, 3, 6, 9}},
-		"slot holders first": {new(uint64(wire.SlotCount)), 6, []int{10, 5, 3, 6, 8}},
+		"closest first":      {nil, 6, []int{5, 8, 3, 6, 9, 4}},
+		"slot holders first": {new(uint64(wire.SlotCount)), 6, []int{10, 5, 3, 6, 8, 4}},
 		"every region once":  {nil, 2, []int{5, 8}},
 		"no room":            {nil, 0, nil},
 	} {
