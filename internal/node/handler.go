@@ -168,6 +168,8 @@ func (h *handler) handleValidated(request *transport.Request) {
 		h.startTask(h.peerWatches, request, func() { h.recent.Headers.ServeHeaders(h.ctx, request, message) })
 	case *wire.WatchSlot:
 		h.startTask(h.peerWatches, request, func() { h.recent.Slots.ServeWatch(h.ctx, request, message) })
+	case *wire.AnnounceBlock:
+		h.startTask(h.peerWatches, request, func() { h.recent.Slots.ServeAnnouncement(h.ctx, request, message) })
 	case *wire.ExchangeRoots:
 		h.startTask(h.peerWatches, request, func() { h.recent.Runs.ServeExchange(h.ctx, request, message) })
 	case *wire.OfferRun:

@@ -19,7 +19,8 @@ func (n *node) buildRecent() {
 			ReadStoredHeader: n.readStoredHeader, HasSpareCapacity: n.hasSpareCapacity,
 		}),
 		Slots: slots.New(slots.Node{
-			Endpoint: n.endpoint, Table: n.table, Directory: tableDirectory{n}, GetState: n.archive.GetState,
+			PublicKey: n.self.PublicKey,
+			Endpoint:  n.endpoint, Table: n.table, Directory: tableDirectory{n}, GetState: n.archive.GetState,
 			IsStored:      n.archive.CanServe,
 			IsOwned:       func(id content.ID) bool { return n.server.IsOwned(id) },
 			GetUplinkRate: n.uplink.GetRate,

@@ -59,8 +59,8 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		l.search.followed = added
 		return
 	}
-	// A single contact of a bulk read is a peer that has just offered the block to the node's slot.
-	if l.config.Purpose == wire.PurposeBulk && len(contacts) == 1 && l.search.waveCount > 0 {
+	// A single contact of a fill is a peer that has just offered the block to the node's slot.
+	if l.config.Purpose != wire.PurposeInteractive && len(contacts) == 1 && l.search.waveCount > 0 {
 		l.askPeers(now, l.search.takeSeveral(added, 1), l.getCause())
 		return
 	}

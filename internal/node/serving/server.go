@@ -75,7 +75,7 @@ func (s *Server) ServeGet(ctx context.Context, request *transport.Request, messa
 		return reply
 	}
 	found := s.resolveKey(message.Key())
-	if s.observeRequest(from, message, found); found.entry == nil && message.IsContended() && s.waitForFill(ctx, found.id) {
+	if s.observeRequest(from, message, found); found.entry == nil && s.waitForFill(ctx, message, found) {
 		found = s.resolveKey(message.Key())
 	}
 	if s.withholdsSpareCopy(message, found) {

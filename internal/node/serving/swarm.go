@@ -55,10 +55,17 @@ func (s *Server) followCrowd(reader netip.AddrPort, readNumber uint64) {
 	}
 }
 
-// waitForFill reports whether a fill of the record id that had nothing to offer has advanced.
-// A requester that was sent here would otherwise have to poll.
-func (s *Server) waitForFill(ctx context.Context, id content.ID) bool {
-	entry, started := s.filler.FindEntry(id)
+// waitForFill reports whether a fill of the record of found that had nothing to offer has advanced. A requester that
+// was sent to a cache would otherwise have to poll, and one that asks the slot of a new block would turn to the owners.
+func (s *Server) waitForFill(ctx context.Context, request *wire.Get, found resolution) bool {
+	var entry *cache.Entry
+	var started <-chan struct{}
+	slot := s.recent.Slots
+	if fill := slot.FindFill(found.id); fill != nil && slot.IsSpreading(found.envelope.Number) && isPayload(request.Kind) {
+		entry, started = fill.GetEntry()
+	} else if request.IsContended() {
+		entry, started = s.filler.FindEntry(found.id)
+	}
 	if started == nil {
 		return entry != nil
 	}
@@ -82,11 +89,8 @@ func (s *Server) selectAlternatives(found resolution, count int) []wire.Contact 
 // reply, and displace the transfers that end the overload.
 func (s *Server) buildBusyReply(found resolution, from requester, request *wire.Get, offer *wire.GetReply) wire.GetReply {
 	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: offer.BacklogMilliseconds}
-	// Only its first refusals count, so a wallet causes few copies however long it waits.
-	if request.Purpose == wire.PurposeInteractive && request.WaitMilliseconds == 0 && !found.entry.IsTile {
-		if count := s.tracker.observeRefusal(found.id, from.address, s.uplink.ComputeSendTime(offer.Layout.GetSize()), time.Now()); count > 0 {
-			s.filler.InvitePeers(ledger.HashHeader(found.entry.Header), s.table.SamplePeers(0, 0, count, time.Now()))
-		}
+	if request.Purpose == wire.PurposeInteractive && !found.entry.IsTile {
+		s.inviteCaches(found, from, request, s.uplink.ComputeSendTime(offer.Layout.GetSize()))
 	}
 	if request.Purpose == wire.PurposeInteractive && s.tracker.isHot(found.id, time.Now()) {
 		reply.BacklogMilliseconds = uint16(wire.MaxBacklog.Milliseconds()) // Other wallets will take the capacity that becomes free.
@@ -96,6 +100,20 @@ func (s *Server) buildBusyReply(found resolution, from requester, request *wire.
 		reply.Contacts = s.selectAlternatives(found, min(int(request.ReferralCount), alternativeCount))
 	}
 	return reply
+}
+
+// inviteCaches counts the refusal of a wallet's request, and invites the caches that the block of found lacks.
+func (s *Server) inviteCaches(found resolution, from requester, request *wire.Get, sendTime time.Duration) {
+	refused := refusal{
+		address: from.address, sendTime: sendTime, waitTime: request.GetWaitTime(),
+		hasSlot: len(s.selectSlotHolders(found, 1)) > 0,
+	}
+	if refused.hasSlot && s.recent.Slots.IsSpreading(found.envelope.Number) {
+		return // Caches would take the uplinks that are filling the slot.
+	}
+	if count := s.tracker.observeRefusal(found.id, refused, time.Now()); count > 0 {
+		s.filler.InvitePeers(ledger.HashHeader(found.entry.Header), s.table.SamplePeers(0, 0, count, time.Now()))
+	}
 }
 
 // IsOwned reports whether the node stores the record id, or is in the core to which it is offered.

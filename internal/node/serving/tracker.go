@@ -23,6 +23,10 @@ const (
 	hotTimeout     = 500 * time.Millisecond
 	// Each missing uplink earns invitationFactor invitations: some nodes are down, and the swarm must also supply its own fills.
 	invitationFactor = 3
+	// One node of a slot can be overloaded while thousands are idle. The slot lacks uplinks only if minWaitingCount of the
+	// refused wallets, and 1/waitingShareDivisor of them, had found no holder before.
+	minWaitingCount     = 2
+	waitingShareDivisor = 4
 )
 
 // trackedSwarm is what a node knows about the spread of one block.
@@ -33,11 +37,24 @@ type trackedSwarm struct {
 
 // crowd is the refusals since a pause of hotTimeout.
 type crowd struct {
-	// wallets are the first distinct ones.
+	// wallets are the first distinct ones, of which waitingCount had been refused before.
 	wallets            []netip.AddrPort
+	waitingCount       int
 	startTime, endTime time.Time
 	invitationCount    int
 }
+
+// refusal is a read that a node has refused to a wallet.
+type refusal struct {
+	address netip.AddrPort
+	// sendTime is that of the payload, and waitTime that of wire.Get.
+	sendTime, waitTime time.Duration
+	// hasSlot is true if a slot keeps the block.
+	hasSlot bool
+}
+
+// isDemand excludes later refusals, so a wallet causes few copies however long it waits.
+func (r refusal) isDemand() bool { return r.waitTime == 0 || r.hasSlot && r.waitTime <= lateWaitTime }
 
 // tracker follows the swarms that a node takes part in. It does no I/O and is safe for concurrent use.
 type tracker struct {
@@ -85,22 +102,30 @@ func (t *tracker) sampleMembers(id content.ID, count int) []wire.Contact {
 	return nil
 }
 
-// observeRefusal notes that the wallet at address was turned away from a read of sendTime, and
-// returns how many more nodes to invite. Their total follows the number of uplinks that the refused reads would fill.
-func (t *tracker) observeRefusal(id content.ID, address netip.AddrPort, sendTime time.Duration, now time.Time) (invitationCount int) {
+// observeRefusal returns how many more nodes to invite. Their total follows the number of uplinks that the refused
+// reads would fill.
+func (t *tracker) observeRefusal(id content.ID, refused refusal, now time.Time) (invitationCount int) {
+	if !refused.isDemand() {
+		return 0
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	swarm := t.getSwarm(id)
 	if now.Sub(swarm.endTime) > hotTimeout {
 		swarm.crowd = crowd{startTime: now}
 	}
-	if swarm.endTime = now; len(swarm.wallets) < maxMemberCount && !slices.Contains(swarm.wallets, address) {
-		swarm.wallets = append(swarm.wallets, address)
+	if swarm.endTime = now; len(swarm.wallets) < maxMemberCount && !slices.Contains(swarm.wallets, refused.address) {
+		swarm.wallets = append(swarm.wallets, refused.address)
+		if refused.waitTime > 0 {
+			swarm.waitingCount++
+		}
 	}
-	if len(swarm.wallets) < hotWalletCount {
+	walletCount := len(swarm.wallets)
+	isSlotSufficient := refused.hasSlot && swarm.waitingCount < max(minWaitingCount, walletCount/waitingShareDivisor)
+	if walletCount < hotWalletCount || isSlotSufficient {
 		return 0
 	}
-	uplinkCount := float64(len(swarm.wallets)) * min(sendTime, hotTimeout).Seconds() / max(now.Sub(swarm.startTime), horizon).Seconds()
+	uplinkCount := float64(walletCount) * min(refused.sendTime, hotTimeout).Seconds() / max(now.Sub(swarm.startTime), horizon).Seconds()
 	invitationCount = max(0, min(int(invitationFactor*uplinkCount), maxMemberCount)-swarm.invitationCount)
 	swarm.invitationCount += invitationCount
 	return invitationCount

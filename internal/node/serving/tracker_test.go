@@ -11,7 +11,7 @@ func TestBlockIsHotOnlyAfterThreeWalletsWereRefused(t *testing.T) {
 	swarms, invitationCount := newTracker(), 0
 	for walletIndex, expected := range []int{0, 0, 3 * invitationFactor, 4 * invitationFactor} {
 		for range 4 {
-			invitationCount += swarms.observeRefusal(content.ID{}, newRead(walletIndex, 1, 0).address, horizon, epoch)
+			invitationCount += swarms.observeRefusal(content.ID{}, refusal{address: newRead(walletIndex, 1, 0).address, sendTime: horizon}, epoch)
 			if isHot := swarms.isHot(content.ID{}, epoch); isHot != (expected > 0) || invitationCount != expected {
 				t.Fatalf("after %d wallets, isHot is %t with %d invitations, expected %d", walletIndex+1, isHot, invitationCount, expected)
 			}
@@ -23,9 +23,30 @@ func TestInvitationsFollowTheRateOfRefusalsNotTheirTotal(t *testing.T) {
 	const interval = 100 * time.Millisecond
 	swarms, invitationCount := newTracker(), 0
 	for walletIndex := range 100 {
-		invitationCount += swarms.observeRefusal(content.ID{}, newRead(walletIndex, 1, 0).address, 2*interval, epoch.Add(time.Duration(walletIndex)*interval))
+		invitationCount += swarms.observeRefusal(content.ID{}, refusal{address: newRead(walletIndex, 1, 0).address, sendTime: 2 * interval}, epoch.Add(time.Duration(walletIndex)*interval))
 	}
 	if invitationCount < 2*invitationFactor || invitationCount > 3*invitationFactor {
 		t.Errorf("reads that need 2 uplinks caused %d invitations, expected %d to %d", invitationCount, 2*invitationFactor, 3*invitationFactor)
+	}
+}
+
+func TestSlotHolderInvitesOnlyIfWalletsFindNoOtherHolder(t *testing.T) {
+	const interval = 25 * time.Millisecond
+	for _, test := range []struct {
+		waitingPeriod int
+		waitTime      time.Duration
+		isInviting    bool
+	}{{10, time.Millisecond, false}, {2, time.Millisecond, true}, {2, 2 * lateWaitTime, false}} {
+		swarms, invitationCount := newTracker(), 0
+		for walletIndex := range 250 {
+			refused := refusal{address: newRead(walletIndex, 1, 0).address, sendTime: horizon, hasSlot: true}
+			if (walletIndex+1)%test.waitingPeriod == 0 {
+				refused.waitTime = test.waitTime
+			}
+			invitationCount += swarms.observeRefusal(content.ID{}, refused, epoch.Add(time.Duration(walletIndex)*interval))
+		}
+		if invitationCount > 0 != test.isInviting {
+			t.Errorf("%+v: the refusals caused %d invitations", test, invitationCount)
+		}
 	}
 }

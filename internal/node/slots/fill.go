@@ -18,14 +18,15 @@ import (
 )
 
 // maxSourceCount exceeds the offers that one fill can use.
-const maxSourceCount = 16
+const maxSourceCount = 32
 
 // sources is the fetch.Directory of one fill. It confines the fill to the peers that have offered the block, until
 // it is opened. Referrals would otherwise lead every node of the slot to the owners. It is safe for concurrent use.
 type sources struct {
 	fetch.Directory
 	// found delivers contacts to the fetch.
-	found chan []wire.Contact
+	found                         chan []wire.Contact
+	offerCount, announcementCount atomic.Int64
 
 	mutex    sync.Mutex
 	contacts []wire.Contact
@@ -60,12 +61,11 @@ func (s *sources) IsBanned(contact wire.Contact) bool {
 	return !isAllowed || s.Directory.IsBanned(contact)
 }
 
-// fetchBlock runs one fill, and returns its entry or nil. It is a bulk read, which yields to wallets at its
-// holders and keeps the queue of the node's downlink short.
-func (k *Keeper) fetchBlock(whileNeeded context.Context, hash ledger.Hash, fill *cache.Fill) *cache.Entry {
+// fetchBlock runs one fill, and returns its entry or nil. Its holders give it as much of their uplinks as
+// wallets, which would otherwise starve the fills that they wait for.
+func (k *Keeper) fetchBlock(whileNeeded context.Context, hash ledger.Hash, fill *cache.Fill, known *sources) *cache.Entry {
 	ctx, cancel := context.WithCancel(whileNeeded)
 	defer cancel()
-	known := &sources{Directory: k.node.Directory, found: make(chan []wire.Contact, maxSourceCount)}
 	var verifiedSize, receivedSize atomic.Uint64
 	go func() {
 		k.searchSources(ctx, hash, known, &verifiedSize)
@@ -74,7 +74,7 @@ func (k *Keeper) fetchBlock(whileNeeded context.Context, hash ledger.Hash, fill 
 	fetcher := &fetch.Fetcher{Directory: known, Anchor: content.TrustHash(hash), Now: time.Now}
 	request := fetch.Request{
 		Key:     content.Key{Kind: content.KindBlock, Reference: content.ByHash(hash)},
-		Purpose: wire.PurposeBulk, Cause: transport.CauseFill,
+		Purpose: wire.PurposeCache, Cause: transport.CauseFill,
 		LateSeeds: known.found, PayloadBytes: &receivedSize,
 		OnSegment: func(segment fetch.Segment) {
 			fill.AddSegment(segment)
@@ -109,7 +109,8 @@ func (k *Keeper) searchSources(ctx context.Context, hash ledger.Hash, known *sou
 	planner := search{random: routing.SharedRandom}
 	for {
 		peers, memberCount := table.SampleSlotMembers(maxSourceCount, time.Now())
-		round := planner.planRound(verifiedSize.Load(), peers, memberCount)
+		peers = promoteNearPeers(peers, table.EncodeRoundTrips(peers))
+		round := planner.planRound(verifiedSize.Load(), int(known.offerCount.Load()), peers, memberCount)
 		if round.isAbandoned {
 			return
 		}
@@ -141,6 +142,7 @@ func (k *Keeper) watchPeer(ctx context.Context, peer wire.Contact, hash ledger.H
 	requester := k.node.Endpoint.WithCause(transport.CauseFill)
 	err := requester.ExchangeWithTimeouts(ctx, peer, &wire.WatchSlot{Hash: hash}, &offer, 0, timeouts)
 	if err == nil && offer.IsOffered {
+		known.offerCount.Add(1)
 		known.addContacts(false, peer)
 	}
 }

@@ -98,7 +98,7 @@ func startSlot(t *testing.T, mesh *testmesh.Mesh, memberCount int, ownerPosition
 	}
 	var running sync.WaitGroup
 	ctx, cancel := context.WithCancel(t.Context())
-	for _, started := range m.listMembers(honest) {
+	for _, started := range slices.Concat(m.listMembers(honest), m.owners) {
 		running.Go(func() { started.keeper.Run(ctx) })
 	}
 	t.Cleanup(func() {
@@ -138,11 +138,12 @@ func (m *slotMesh) startMember(position uint64, kind behavior, isOwner bool) *me
 	added.table = routing.NewTable(added.Position, m.Config.SubnetLimits)
 	added.uplink = uplink.New(link.Uplink, added.Endpoint, func() []wire.Contact { return nil })
 	added.keeper = slots.New(slots.Node{
+		PublicKey: added.PublicKey,
 		Endpoint: added.Endpoint, Table: added.table, Directory: added.directory, GetState: archive.GetState,
 		IsStored: archive.CanServe, IsOwned: archive.CanServe, GetUplinkRate: added.uplink.GetRate, IsInService: func() bool { return true },
 	})
 	recent := serving.Recent{Headers: headers.New(headers.Node{}), Slots: added.keeper, RefreshPeers: func(...wire.Contact) {}}
-	filler := cache.NewFiller(m.t.Context(), 0, cache.Network{}, func() bool { return false })
+	filler := cache.NewFiller(m.t.Context(), 0, cache.Network{Endpoint: added.Endpoint}, func() bool { return false })
 	index := statesync.NewSlice(archive.Keeper, added.table, 0)
 	added.server = serving.NewServer(archive, index, added.table, added.uplink, filler, recent)
 	return added
@@ -208,6 +209,10 @@ func (m *member) handleRequest(ctx context.Context, request *transport.Request) 
 		} else {
 			request.Reply(&wire.SlotOffer{IsOffered: true})
 		}
+	case *wire.AnnounceBlock:
+		if m.behavior == honest {
+			go m.keeper.ServeAnnouncement(ctx, request, message)
+		}
 	case *wire.WatchParts:
 		go m.server.ServeWatch(ctx, request, message)
 	case *wire.GetRange:
@@ -238,11 +243,19 @@ func (m *slotMesh) announceState(hashes ...ledger.Hash) {
 	for _, announced := range m.members {
 		time.AfterFunc(time.Duration(m.random.Int64N(int64(gossipTime))), announced.keeper.ObserveState)
 	}
+	for _, owner := range m.owners {
+		owner.keeper.ObserveState()
+	}
 }
 
 // storeAtOwners gives the owners a block of the current state.
 func (m *slotMesh) storeAtOwners(block *record.Record) {
 	testmesh.RequireNoError(m.t, m.fullArchive.WriteRecords([]*record.Record{block})[0])
+	for _, owner := range m.owners {
+		if owner.behavior == honest {
+			owner.keeper.ObserveRecord(block)
+		}
+	}
 }
 
 // measureFillTimes returns when each honest member had all of block, in ascending order. It fails the test after

@@ -1,8 +1,8 @@
 // Package slots keeps a sixteenth of the newest blocks in a node's memory: those whose number
 // ends in the bits with which the node's ID starts. A client can thus compute who holds a recent block.
 //
-// The nodes of a slot pull each new block from each other, and a few of them from its owners, so each receives and
-// sends about one copy in a mesh of any size. Slot copies never count as saved. See journal/slots.md.
+// The owners of a new block announce it to a few nodes of its slot, and the others pull it from each other, so each
+// receives and sends about one copy in a mesh of any size. Slot copies never count as saved. See journal/slots.md.
 package slots
 
 import (
@@ -42,8 +42,9 @@ const (
 
 // Node is the parts of a node that a Keeper works with.
 type Node struct {
-	Endpoint *transport.Endpoint
-	Table    *routing.Table
+	PublicKey [32]byte
+	Endpoint  *transport.Endpoint
+	Table     *routing.Table
 	// Directory is that of the node's other fetches.
 	Directory fetch.Directory
 	GetState  func() *commitment.State
@@ -94,7 +95,11 @@ func (k *Keeper) ObserveState() { k.needsPlanning.Notify() }
 
 // ObserveRecord tells the keeper that the node has stored a record. It does not block.
 func (k *Keeper) ObserveRecord(stored *record.Record) {
-	if !stored.IsTile && wire.GetBlockSlot(stored.Number) == wire.GetNodeSlot(k.node.Table.GetPosition()) {
+	if stored.IsTile {
+		return
+	}
+	k.announceBlock(stored)
+	if wire.GetBlockSlot(stored.Number) == wire.GetNodeSlot(k.node.Table.GetPosition()) {
 		k.needsPlanning.Notify()
 	}
 }
@@ -135,6 +140,23 @@ func (k *Keeper) FindEntry(id content.ID) *cache.Entry {
 		return partial
 	}
 	return found.entry
+}
+
+// IsSpreading reports whether block number is so new that its slot is probably still fetching it.
+func (k *Keeper) IsSpreading(number uint64) bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	return number >= k.window.firstSpreadingNumber && time.Now().Before(k.window.spreadEnd)
+}
+
+// FindFill returns the running fill of block id, or nil.
+func (k *Keeper) FindFill(id content.ID) *cache.Fill {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if found := k.window.findBlock(id); found != nil {
+		return found.fill
+	}
+	return nil
 }
 
 // Usage is the state of a node's slot.
@@ -212,11 +234,13 @@ func (k *Keeper) planFills(ctx context.Context, fills *sync.WaitGroup) time.Time
 		}
 		fill := cache.NewFill()
 		fillContext, cancel := context.WithCancel(ctx)
+		known := &sources{Directory: k.node.Directory, found: make(chan []wire.Contact, maxSourceCount)}
 		selected.fill = fill
+		selected.sources = known
 		selected.cancelFill = cancel
 		fills.Go(func() {
 			defer cancel()
-			entry := k.fetchBlock(fillContext, selected.hash, fill)
+			entry := k.fetchBlock(fillContext, selected.hash, fill, known)
 			k.mutex.Lock()
 			defer k.mutex.Unlock()
 			k.window.finishFill(selected, entry, time.Now())

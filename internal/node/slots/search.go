@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -13,10 +14,15 @@ const (
 	roundInterval = time.Second
 	// A round that verifies under minRoundSize bytes, a tenth of a 20 Mbit/s uplink, asks watchCount further peers.
 	minRoundSize = 250_000
-	watchCount   = 2
+	watchCount   = 5
+	// nearWatchCount of them are near if possible, because each hop takes 3 round trips. The others connect the regions.
+	nearWatchCount = 3
 	// In each round, rootCount of the slot's nodes turn to the owners on average, if all are that slow.
 	// The owners' load therefore does not depend on the size of the slot, however late the block is.
 	rootCount = 2
+	// Peers that offer the block and send nothing never turn to the owners, so the others do more often, by up to
+	// maxRootFactor. That keeps rootCount while 7 in 8 withhold.
+	maxRootFactor = 8
 	// A fill fails after maxIdleRounds rounds without a segment, and after maxRounds in all.
 	maxIdleRounds = 10
 	maxRounds     = 60
@@ -29,6 +35,7 @@ type search struct {
 	roundCount, idleRoundCount int
 	verifiedSize               uint64
 	hasAskedOwners             bool
+	watchedCount               int
 	// watched are the peers that have been asked, oldest first.
 	watched []wire.Contact
 }
@@ -40,8 +47,24 @@ type round struct {
 	asksOwners, isAbandoned bool
 }
 
-// planRound takes the bytes that have verified so far, a random sample of the slot's peers, and the slot's size.
-func (s *search) planRound(verifiedSize uint64, peers []wire.Contact, memberCount int) (next round) {
+// promoteNearPeers moves the first nearWatchCount near ones of peers to the front. roundTrips are theirs, in units of
+// wire.RoundTripUnit.
+func promoteNearPeers(peers []wire.Contact, roundTrips []byte) []wire.Contact {
+	var near, others []wire.Contact
+	for index, peer := range peers {
+		excess := time.Duration(roundTrips[index]-slices.Min(roundTrips)) * wire.RoundTripUnit
+		if len(near) < nearWatchCount && excess <= routing.NearMargin {
+			near = append(near, peer)
+		} else {
+			others = append(others, peer)
+		}
+	}
+	return append(near, others...)
+}
+
+// planRound takes the bytes that have verified and the offers that have arrived so far, a random sample of the slot's
+// peers, and the slot's size.
+func (s *search) planRound(verifiedSize uint64, offerCount int, peers []wire.Contact, memberCount int) (next round) {
 	addedSize := verifiedSize - s.verifiedSize
 	s.verifiedSize = verifiedSize
 	s.roundCount++
@@ -54,7 +77,11 @@ func (s *search) planRound(verifiedSize uint64, peers []wire.Contact, memberCoun
 	if addedSize >= minRoundSize {
 		return round{}
 	}
-	if !s.hasAskedOwners && s.random.IntN(max(memberCount, 1)) < rootCount {
+	rootFactor := 1.0
+	if verifiedSize == 0 {
+		rootFactor = min(float64(s.watchedCount+1)/float64(s.watchedCount-offerCount+1), maxRootFactor)
+	}
+	if !s.hasAskedOwners && s.random.Float64()*float64(memberCount) < rootCount*rootFactor {
 		s.hasAskedOwners = true
 		next.asksOwners = true
 	}
@@ -69,6 +96,7 @@ func (s *search) planRound(verifiedSize uint64, peers []wire.Contact, memberCoun
 		}
 	}
 	s.watched = append(s.watched, next.watched...)
+	s.watchedCount += len(next.watched)
 	// Each round has watchCount elements.
 	s.watched = append(s.watched, make([]wire.Contact, watchCount-len(next.watched))...)
 	return next

@@ -28,6 +28,8 @@ const (
 	// A checkpoint that replaces the whole window shows an import of history. Its blocks are
 	// fetched only if no further one does so within importDelay.
 	importDelay = 5 * time.Second
+	// spreadTime is how long a new block takes from its checkpoint to nearly all nodes of its slot.
+	spreadTime = 3 * time.Second
 )
 
 // block is one block of the node's slot.
@@ -42,8 +44,9 @@ type block struct {
 	// isSkipped is true if the node will not fetch the block, or has dropped it for space.
 	isSkipped bool
 
-	// fill and cancelFill are set while a fill runs.
+	// fill, sources and cancelFill are set while a fill runs.
 	fill       *cache.Fill
+	sources    *sources
 	cancelFill context.CancelFunc
 	// dueTime is the earliest start of the next fill.
 	dueTime      time.Time
@@ -61,6 +64,9 @@ type window struct {
 	// blocks are in ascending order of number.
 	blocks                     []*block
 	committedCount, blockCount uint64
+	// The blocks from firstSpreadingNumber on, of any slot, are on their way into their slots until spreadEnd.
+	firstSpreadingNumber uint64
+	spreadEnd            time.Time
 }
 
 // applyState returns the blocks that have left the window, or that a reorganization has replaced.
@@ -68,6 +74,10 @@ type window struct {
 func (w *window) applyState(state *commitment.State, isOwned func(content.ID) bool, now time.Time) (removed []*block) {
 	checkpoint := state.Checkpoint()
 	isImport := checkpoint.BlockCount() > max(w.blockCount, w.firstNumber)+wire.SlotDepth
+	if knownCount := max(w.blockCount, w.firstNumber); checkpoint.BlockCount() > knownCount {
+		w.firstSpreadingNumber = max(knownCount, checkpoint.BlockCount()-min(checkpoint.BlockCount(), wire.SlotCount))
+		w.spreadEnd = now.Add(spreadTime)
+	}
 	w.committedCount = checkpoint.CommittedCount()
 	w.blockCount = checkpoint.BlockCount()
 	removed = w.blocks
@@ -134,6 +144,7 @@ func (w *window) selectFill(now time.Time) (selected *block, dueTime time.Time) 
 // maxHeldSize.
 func (w *window) finishFill(filled *block, entry *cache.Entry, now time.Time) {
 	filled.fill = nil
+	filled.sources = nil
 	filled.cancelFill = nil
 	if filled.entry = entry; entry == nil {
 		filled.dueTime = now.Add(minRetryDelay << min(filled.failureCount, maxRetryDoublings))

@@ -51,6 +51,7 @@ const (
 const (
 	typeGetRecentHeaders requestType = iota + 20
 	typeWatchSlot
+	typeAnnounceBlock
 )
 
 func (*Ping) getType() requestType         { return typePing }
@@ -86,6 +87,7 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 
 	typeGetRecentHeaders: func() Request { return new(GetRecentHeaders) },
 	typeWatchSlot:        func() Request { return new(WatchSlot) },
+	typeAnnounceBlock:    func() Request { return new(AnnounceBlock) },
 	typeExchangeRoots:    func() Request { return new(ExchangeRoots) },
 	typeCompareRanges:    func() Request { return new(CompareRanges) },
 

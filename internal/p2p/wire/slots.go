@@ -56,7 +56,16 @@ type WatchSlot struct {
 
 func (*WatchSlot) getType() requestType { return typeWatchSlot }
 
-// SlotOffer answers WatchSlot.
+// AnnounceBlock tells a node of a new block's slot that the sender, one of its owners, serves it.
+type AnnounceBlock struct {
+	Hash ledger.Hash
+	// PublicKey is that of the node at the request's source address.
+	PublicKey [32]byte
+}
+
+func (*AnnounceBlock) getType() requestType { return typeAnnounceBlock }
+
+// SlotOffer answers WatchSlot. It is empty in the answer to AnnounceBlock.
 type SlotOffer struct {
 	// IsOffered is true if the node serves the block, perhaps partially. It is false if the node keeps no slot.
 	IsOffered bool

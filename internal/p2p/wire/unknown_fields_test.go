@@ -50,7 +50,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		new(PageInventory), new(OfferPages), new(HeldPages),
 		&Forward{Recipient: testContact}, &ForwardReply{Confirmation: &Confirmation{Status: status}},
 		&CompareRanges{Ranges: make([]RangeSummary, 1)}, &RangeResults{Status: status},
-		new(WatchSlot), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
+		new(WatchSlot), new(AnnounceBlock), new(SlotOffer), new(GetRecentHeaders), &RecentHeaders{Headers: make([]NumberedHeader, 1)},
 		&Get{Number: 5, AcceptsAbsenceProof: true, CacheKey: new([32]byte)},
 		&GetReply{Contacts: contacts, RoundTrips: []byte{1, 2}, UnixTime: 1, SignerGeneration: 1, SlotPeers: []SlotPeer{{Contact: testContact}}, Layout: PayloadLayout{MissingParts: PartSet{2}}, Envelope: content.Envelope{LeaseVersion: 1, AbsenceProof: []byte{1}}},
 		&Inventory{Positions: []uint64{1}, Since: new(ChangeCursor)}, &InventoryReply{Status: status, Changes: &Changes{Occupancy: new(OccupancyMap)}}, new(Challenge), &Confirmation{Status: status}, &Offer{Items: []OfferItem{{IsLastResort: true, IsRestoring: true, IsForwardable: true}, {IsLastResort: true, IsRestoring: true, IsForwardable: true}}, HasStatement: true}, &OfferReply{Status: status, AcceptsLargeReceipts: true, CanForward: true, BaseRoot: ledger.Hash{1}},

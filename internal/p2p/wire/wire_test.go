@@ -79,7 +79,7 @@ func TestRequestTypeBytesAreStable(t *testing.T) {
 }
 
 func FuzzDecodeRequest(f *testing.F) {
-	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState), new(WatchHead), new(WatchSlot)) {
+	for _, message := range append(listLimitedMessages(0), &Ping{Sender: &testContact}, new(Ping), &DialBack{testContact}, new(GetState), new(WatchHead), new(WatchSlot), new(AnnounceBlock)) {
 		f.Add(Encode(message))
 		f.Add(append(Encode(message), 1))
 	}

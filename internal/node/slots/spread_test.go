@@ -1,0 +1,74 @@
+package slots_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
+)
+
+func TestOwnersStartBlockIntoSlotThatCannotFindThem(t *testing.T) {
+	// The block reaches the owners before or after the members learn of its checkpoint.
+	for _, ownerDelay := range []time.Duration{0, 2 * gossipTime} {
+		testmesh.RunSubtest(t, ownerDelay.String(), func(t *testing.T, mesh *testmesh.Mesh) {
+			block, hash := newRecord(t, 0, 100_000)
+			m := startSlot(t, mesh, 8, block.ID().Position(), spreadBehavior(honest, 0))
+			for _, isolated := range m.members {
+				for _, owner := range m.owners {
+					isolated.table.RecordFailure(owner.Contact, time.Now())
+				}
+			}
+			m.announceState(hash)
+			time.Sleep(ownerDelay)
+			m.storeAtOwners(block)
+			m.measureFillTimes(block, 3*time.Second)
+		})
+	}
+}
+
+func TestSlotNodeAnswersWalletOnceNewBlockArrives(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		block, hash := newRecord(t, 0, 10_000)
+		m := startSlot(t, mesh, 1, block.ID().Position(), spreadBehavior(honest, 0))
+		m.announceState(hash)
+		time.Sleep(gossipTime)
+		getAvailability := func() wire.Availability {
+			var reply wire.GetReply
+			request := &wire.Get{Kind: content.KindBody, Hash: &hash}
+			wallet := mesh.StartPeer(testmesh.Script{}).Endpoint.WithCause(transport.CauseFirstWave)
+			timeouts := []time.Duration{time.Second}
+			err := wallet.ExchangeWithTimeouts(t.Context(), m.members[0].Contact, request, &reply, 3000, timeouts)
+			testmesh.RequireNoError(t, err)
+			return reply.Availability
+		}
+		testmesh.RequireEqual(t, "availability without a holder", getAvailability(), wire.AvailabilityUnknown)
+		time.AfterFunc(testmesh.RoundTrip, func() { m.storeAtOwners(block) })
+		testmesh.RequireEqual(t, "availability once the owners have it", getAvailability(), wire.AvailabilityPartial)
+	})
+}
+
+func TestRefusalsInviteNoCacheWhileSlotFills(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		block, hash := newRecord(t, 0, *blockSize)
+		m := startSlot(t, mesh, 2, block.ID().Position(), spreadBehavior(honest, 0))
+		owner := m.owners[0]
+		countInvitations := func() uint64 {
+			for range 20 {
+				request := &wire.Get{Kind: content.KindBlock, Hash: &hash, WaitMilliseconds: 1}
+				_, err := mesh.StartPeer(testmesh.Script{}).Endpoint.StartMessage(owner.Contact, request, 3000, func([]byte) {})
+				testmesh.RequireNoError(t, err)
+			}
+			time.Sleep(testmesh.RoundTrip)
+			labels := transport.RequestLabels{Direction: "sent", Type: "Get", Cause: transport.CauseFill}
+			return owner.Counters.GetRequestCounts()[labels]
+		}
+		m.announceState(hash)
+		m.storeAtOwners(block)
+		testmesh.RequireEqual(t, "invitations for a new block", countInvitations(), 0)
+		time.Sleep(5 * time.Second)
+		testmesh.RequireEqual(t, "presence of invitations 5 s later", countInvitations() > 0, true)
+	})
+}
