@@ -112,6 +112,8 @@ type Operation struct {
 	receivedAt, lastAttemptTime, outageDeadline time.Time
 	// hasStalled keeps the query to one probe after the peers have returned, when all clients press on them.
 	hasStalled bool
+	// hasLeftFarEntry is set by leaveFarEntry, which acts once.
+	hasLeftFarEntry bool
 }
 
 func (o *Operation) listAttempts() []*attempt { return slices.Collect(maps.Values(o.attempts)) }
@@ -168,6 +170,7 @@ func (o *Operation) reviewAttempts(ctx context.Context, now time.Time) {
 		}
 	}
 	o.cancelAttempts(selectDuplicates(o.listAttempts(), now))
+	o.leaveFarEntry(now)
 }
 
 func (o *Operation) advanceRequests(ctx context.Context, now time.Time) {

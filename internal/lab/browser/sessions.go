@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"maps"
+	"math"
 	"net/netip"
 	"slices"
 	"sync"
@@ -55,6 +56,7 @@ type sessionSet struct {
 	nextDiscoveryTimes                map[*gatewayclient.Peer]time.Time
 	openingCount, upgradeCount        int
 	isDiscoveryAllowed, hasEndedFetch bool
+	hasStartedEarlyDiscovery          bool
 }
 
 func newSessionSet(pool *gatewayclient.Pool, socket transport.Socket) *sessionSet {
@@ -93,6 +95,10 @@ func (s *sessionSet) recordFetchEnd(isAnswered bool) {
 func (s *sessionSet) openMissing() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !s.hasStartedEarlyDiscovery && s.lifetime.Err() == nil {
+		s.hasStartedEarlyDiscovery = true
+		s.tasks.Go(s.openEarlySession)
+	}
 	now, missingCount := time.Now(), sessionCount
 	for _, peer := range s.sessions {
 		if peer != nil && s.pool.GetStatus(peer).FailureCount < maxFailureCount {
@@ -177,6 +183,12 @@ func (s *sessionSet) openSession(referrer *gatewayclient.Peer, startTime time.Ti
 		}
 		return
 	}
+	s.dialReferral(referrer, referral, math.MaxInt64)
+}
+
+// dialReferral requires that s.sessions has the address. It closes a session whose handshake exceeds maxHandshakeTime.
+func (s *sessionSet) dialReferral(referrer *gatewayclient.Peer, referral *referredNode, maxHandshakeTime time.Duration) {
+	startTime := time.Now()
 	opened, err := s.dialer.openSession(s.lifetime, referral.Holder, "")
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -186,6 +198,11 @@ func (s *sessionSet) openSession(referrer *gatewayclient.Peer, startTime time.Ti
 		return
 	}
 	s.openedCount.Add(1)
+	if time.Since(startTime) > maxHandshakeTime {
+		opened.closeConnection()
+		delete(s.sessions, referral.Address)
+		return
+	}
 	peer := s.pool.AddSession("https://"+referral.Address.String(), gatewaySession{opened, s})
 	s.sessions[referral.Address] = peer
 	s.nextDiscoveryTimes[peer] = time.Now().Add(discoveryInterval)

@@ -33,7 +33,7 @@ const compressDecoder: Plugin = {
 
 const { metafile } = await build({
   entryPoints: ['src/index.ts'], outfile: BUNDLE_PATH, bundle: true, minify: true, format: 'esm', metafile: true, logLevel: 'warning',
-  plugins: [compressDecoder],
+  plugins: [compressDecoder], legalComments: 'none', // The notices below have the whole licenses.
 });
 const directories = new Set(Object.keys(metafile.inputs).map((path) => /^.*node_modules\/(@[^/]+\/)?[^/]+/.exec(path)?.[0] ?? '.'));
 const notices = [...directories].sort().map(formatNotice).join('\n');

@@ -17,6 +17,7 @@ const PAYLOAD_LIMITS = { timeoutMs: 10_000, initialWidth: 1, witnessCount: 3, ha
 class Script {
   readonly log: string[] = [];
   readonly #peers = new Map<string, Peer>();
+  readonly #sessions: Set<Peer>;
   readonly #scheduler: Scheduler;
   #query!: QueryState;
   #now = 0;
@@ -29,7 +30,8 @@ class Script {
     }
     const listPeers = (transport: Transport): Peer[] =>
       [...this.#peers.values()].filter(({ connection }) => connection.transport === transport);
-    const table = new PeerTable(listPeers('http'), new Set(listPeers('webtransport')), true);
+    this.#sessions = new Set(listPeers('webtransport'));
+    const table = new PeerTable(listPeers('http'), this.#sessions, true);
     this.#scheduler = new Scheduler(table, () => 0);
     this.#startQuery();
   }
@@ -62,6 +64,20 @@ class Script {
       this.#applyEvent({ type: 'answered', query: this.#query, attempt: this.#getAttempt(url), status: 200 });
     }
     return this;
+  }
+
+  /** Adds a session that has just answered its first probe. */
+  openSession(url: string, roundTripMs: number): this {
+    const peer = new Peer({ url, transport: 'webtransport', sendRequest: () => assert.fail('the scheduler has done I/O') });
+    this.#sessions.add(Object.assign(peer, { roundTripMs, lastReceiveTime: this.#now }));
+    return this.#applyEvent();
+  }
+
+  /** Delivers the first `byteCount` bytes of a response, which include its manifest. */
+  startResponse(url: string, byteCount: number, replySize: number): this {
+    const [query, attempt] = [this.#query, this.#getAttempt(url)];
+    return this.#applyEvent({ type: 'received', query, attempt, byteCount, firstIndex: 0 })
+      .#applyEvent({ type: 'verified', query, attempt, replySize });
   }
 
   refer(url: string): this {
@@ -134,6 +150,21 @@ test('a forgery bans its sender, unless a holder or a cache may be the source', 
 test('a near entry node precedes a far session, and neither refers', () => {
   assert.equal(new Script({ far: 240, entry: 40 }).log[0], '0 ask entry');
   assert.equal(new Script({ far: 240, entry: 200 }).log[0], '0 ask far');
+});
+
+test('a near session takes over a response of a far entry node that has most of its slow start ahead', () => {
+  const listTakeover = (entryMs: number, receivedSize: number, replySize: number): string[] => new Script({ entry: entryMs })
+    .advanceTo(entryMs).startResponse('entry', receivedSize, replySize).openSession('near', 45).log.slice(2);
+  assert.deepEqual(listTakeover(230, 12_000, 500_000), ['230 canceled entry', '230 ask near or its holders']);
+  assert.deepEqual(listTakeover(110, 12_000, 500_000), []);
+  assert.deepEqual(listTakeover(230, 12_000, 60_000), []);
+  assert.deepEqual(listTakeover(230, 200_000, 500_000), []);
+});
+
+test('a query that has returned to a far entry node stays there', () => {
+  const script = new Script({ entry: 230 }).advanceTo(230).startResponse('entry', 12_000, 500_000).answerProbes('entry')
+    .openSession('first', 45).fail('first', { kind: 'error' }).startResponse('entry', 12_000, 500_000).openSession('second', 45);
+  assert.deepEqual(script.log.slice(4), ['230 failed first', '230 ask entry']);
 });
 
 test('peers that withhold get 3 paid hedges, and then one request for each backoff', () => {

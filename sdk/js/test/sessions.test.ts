@@ -21,9 +21,13 @@ class Mesh {
   readonly vectorNames = new Map<number, string>();
   readonly openPorts = new Set<number>();
   hasEntryNodes = true;
+  handshakeMs = 0;
 
   constructor(t: TestContext) {
-    t.mock.method(Session, 'open', ({ url }: Referral) => Promise.resolve(this.#findReply(url) && this.#createSession(url)));
+    t.mock.method(Session, 'open', async ({ url }: Referral) => {
+      if (this.handshakeMs > 0) await scheduler.wait(this.handshakeMs);
+      return this.#findReply(url) && this.#createSession(url);
+    });
   }
 
   /** Each entry node refers to one list of ports. */
@@ -129,6 +133,26 @@ test('a first fetch of a block that is not yet available opens sessions for the 
   t.after(() => client.close());
   await assert.rejects(client.fetchPiece('header', 9), NotYetAvailableError);
   await waitUntil(() => mesh.openPorts.has(1001));
+});
+
+test('a first fetch whose entry nodes are far opens one session at their distance, and closes it after a slow handshake', async (t) => {
+  const listed = [10, 150, 900].map((distanceMs) =>
+    ({ address: `127.0.0.1:${1000 + distanceMs}`, certificate_hashes: [BLOCK.hash], round_trip_ms: distanceMs }));
+  const mesh = new Mesh(t);
+  mesh.vectorNames.set(1150, 'block by number');
+  for (const [handshakeMs, expectedPorts] of [[0, [1150]], [400, []]] as const) {
+    mesh.handshakeMs = handshakeMs;
+    // The entry node answers nothing else, so the fetch outlasts the handshake.
+    const client = await createGatewayClient([(request, response) => {
+      if (request.url?.startsWith('/v1/peers')) response.writeHead(200, { 'Content-Type': 'application/json' }).end(JSON.stringify(listed));
+    }]);
+    const fetching = Promise.allSettled([client.fetchPiece('header', 9)]);
+    await waitUntil(() => client.getStats().openedSessionCount === 1);
+    assert.deepEqual([...mesh.openPorts], expectedPorts);
+    client.close();
+    await fetching;
+    await waitUntil(() => mesh.openPorts.size === 0);
+  }
 });
 
 test('a near session displaces a far one', async (t) => {

@@ -4,7 +4,7 @@
 // the downlink, up to one pause from now. One rule thus covers stalls, slow peers and the client's own queue.
 // While other responses arrive, a probe must first show that the connection still delivers.
 import { type Downlink, MAX_DEFERRAL_MS, MIN_HEDGE_DELAY_MS } from './downlink.js';
-import type { Peer } from './peer.js';
+import { isEntry, NEW_CONNECTION_ROUND_TRIPS, type Peer } from './peer.js';
 
 /** A response stays in time while it gets a quarter of its share of the downlink, or while those ahead of it use a quarter of the whole. */
 const SLOWNESS_FACTOR = 4;
@@ -17,6 +17,10 @@ const MAX_LOOKUP_MS = 3000;
 const TYPICAL_RESPONSE_SIZE = 128 << 10;
 /** About one initial congestion window. Less is no progress, and a shorter rest of a response is already in flight. */
 export const FLIGHT_SIZE = 16 << 10;
+/** Slow start doubles the received bytes in each round trip, so a response of this multiple needs two more. */
+const SLOW_START_FACTOR = 4;
+/** A session takes over from an entry node whose round trip is this much longer. That pays for its own lookup. */
+const MIN_TAKEOVER_GAIN_MS = 100;
 
 /** One request of a query. */
 export class Attempt {
@@ -94,6 +98,16 @@ export class Attempt {
 
   isDistanceUnknown(): boolean {
     return this.peer.roundTripMs === undefined && !this.peer.isLive(this.startTime);
+  }
+
+  /** Reports whether this is a response of a far entry node in TCP's slow start, which `session` would finish sooner. */
+  isSlowerThan(session: Peer, now: number): boolean {
+    const { peer, startTime, firstByteTime = startTime } = this;
+    // The answer to the peer's first probe may be queued behind the payload.
+    const roundTripMs = peer.roundTripMs ?? (firstByteTime - startTime) / NEW_CONNECTION_ROUND_TRIPS;
+    const isNearer = session.isLive(now) && (session.roundTripMs ?? Infinity) + MIN_TAKEOVER_GAIN_MS <= roundTripMs;
+    const isInSlowStart = this.#size < Infinity && this.#size >= SLOW_START_FACTOR * Math.max(this.receivedSize, FLIGHT_SIZE);
+    return isEntry(peer) && !isEntry(session) && isNearer && isInSlowStart;
   }
 
   /** Returns the time without bytes that neither the peer's fetch nor verification explains. */

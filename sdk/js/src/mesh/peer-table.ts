@@ -1,13 +1,11 @@
 // Ranks, probes and bans the peers of one client. It does no I/O, and times are values of `performance.now()`.
 import type { PeerAction } from './events.js';
-import { type Peer, SILENCE_TIMEOUT_MS } from './peer.js';
+import { isEntry, type Peer, SILENCE_TIMEOUT_MS } from './peer.js';
 
 /** Outlasts a page's visit, and still lets a repaired entry node return. */
 const BAN_MS = 60 * 60_000;
 /** A peer whose round trip exceeds another's by this much is in another region. It exceeds the jitter of a link. */
 export const FAR_MARGIN_MS = 50;
-
-const isEntry = ({ connection }: Peer): boolean => connection.transport === 'http';
 
 /** The entry nodes and sessions of one client. */
 export class PeerTable {

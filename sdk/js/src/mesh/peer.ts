@@ -5,7 +5,7 @@ const DEMOTION_MS = 30_000;
 /** A peer that has sent anything this shortly before a request counts as live, and is not probed. */
 export const LIVENESS_MS = 1000;
 /** TCP, TLS and the request take one round trip each. */
-const NEW_CONNECTION_ROUND_TRIPS = 3;
+export const NEW_CONNECTION_ROUND_TRIPS = 3;
 /** Proxies close an idle connection after 60 to 75 s. */
 const KEEP_ALIVE_MS = 60_000;
 /** An answer is late after this many round trips, plus the jitter of a radio link and of the event loop. */
@@ -17,6 +17,8 @@ const INITIAL_TIMEOUT_MS = 1000;
 export const SILENCE_TIMEOUT_MS = 4000;
 /** The weight of a sample in a mean, as in RFC 6298. */
 export const SAMPLE_GAIN = 1 / 8;
+
+export const isEntry = ({ connection }: Peer): boolean => connection.transport === 'http';
 
 /** A connection and its recent behavior. Times are values of `performance.now()`. */
 export class Peer<C extends Connection = Connection> {

@@ -80,6 +80,8 @@ export class QueryState {
   #lastAttemptTime: number;
   /** A query follows one referral. Later requests are its hedges, which their peers relay. */
   #hasReferral = false;
+  /** A query leaves a far entry node once, so that sessions that stall cannot keep it from finishing there. */
+  #hasLeftFarEntry = false;
 
   constructor(
     private readonly shared: SharedState,
@@ -97,6 +99,7 @@ export class QueryState {
     switch (event.type) {
       case 'woken':
         this.#reviewAttempts(now);
+        this.#leaveFarEntry(now);
         this.#allowLastAttempt(now);
         this.#startRequests(now);
         break;
@@ -204,6 +207,16 @@ export class QueryState {
       if (attempt.isOverdue && isBroken) this.#cancelAttempt(now, attempt);
     }
     for (const attempt of Attempt.selectDuplicates([...this.attempts.values()], now)) this.#cancelAttempt(now, attempt);
+  }
+
+  /** Cancels the only request if the next candidate is a much nearer session, which then sends the remaining segments. */
+  #leaveFarEntry(now: number): void {
+    const [attempt] = this.attempts.values();
+    const [next] = this.#listCandidates(now);
+    if (this.#hasLeftFarEntry || this.attempts.size > 1 || !next || !attempt?.isSlowerThan(next, now)) return;
+    this.#hasLeftFarEntry = true;
+    this.#allowance.freeCount++;
+    this.#cancelAttempt(now, attempt);
   }
 
   /** An outage may have ended during a backoff or on a hung connection, either of which can outlast the timeout. */

@@ -1,11 +1,11 @@
 import { HANDSHAKE_PENALTY_MS } from './dialer.js';
 import { decodeReferrals, encodeReferral, fetchReferrals, type Referral } from './directory.js';
 import { MAX_NEAR_ROUND_TRIP_MS, rankReferrals } from './nearness.js';
-import { Peer } from './peer.js';
+import { NEW_CONNECTION_ROUND_TRIPS, Peer } from './peer.js';
 import { FAR_MARGIN_MS } from './peer-table.js';
 import type { Pool } from './pool.js';
 import type { Session } from './session.js';
-import { runWithTimeout } from './timeout.js';
+import { runWithTimeout, waitForDelay } from './timeout.js';
 
 /** Enough sessions to compare checkpoints without HTTP. */
 const SESSION_COUNT = 3;
@@ -30,6 +30,13 @@ const SUSPECT_PENALTY_MS = 30_000;
 const MAX_REFERRAL_AGE_MS = 30 * 60_000;
 /** Bounds the saved state at a few kilobytes. */
 const MAX_SAVED_COUNT = 12;
+/**
+ * A near entry node has answered after this long, except over a weak link. A request that is sent now
+ * still leaves with the end of a far one's handshakes, and is answered together with the first fetch.
+ */
+const EARLY_DISCOVERY_DELAY_MS = 400;
+/** Two round trips to a near node over a cellular link, and the delays of the browser. */
+const MAX_NEAR_HANDSHAKE_MS = 300;
 const REFERRAL_SLOT = 'sessions';
 
 const isUnresponsive = (peer: Peer, now: number): boolean => (peer.isSilent(now) || peer.failureCount > 0) && !peer.isLive(now);
@@ -37,6 +44,7 @@ const isUnresponsive = (peer: Peer, now: number): boolean => (peer.isSilent(now)
 /** Keeps WebTransport sessions in a pool. */
 export class SessionSet {
   #isDiscoveryAllowed: boolean;
+  #hasStartedFetch = false;
   #hasEndedFetch = false;
   #upgradeCount = 0;
   /** The URLs of sessions that are opening, open or retired but not closed yet. */
@@ -57,7 +65,7 @@ export class SessionSet {
     this.#restored = this.#saved.slice(0, MAX_SAVED_COUNT);
   }
 
-  /** Lists and handshakes cost 30 kB. They neither compete with a page's first fetch, nor follow it if no node has answered it. */
+  /** Lists and handshakes cost 30 kB, so they wait for the end of the first fetch, or of the second if no node has answered the first. */
   recordFetchEnd(isAnswered: boolean): void {
     this.#isDiscoveryAllowed ||= isAnswered || this.#hasEndedFetch;
     this.#hasEndedFetch = true;
@@ -67,6 +75,8 @@ export class SessionSet {
   /** Closes idle sessions that are due for replacement, and starts to open the missing ones. */
   #maintainSessions(): void {
     if (this.pool.lifetime.signal.aborted) return;
+    if (!this.#hasStartedFetch) void Promise.allSettled([this.#openEarlySession()]);
+    this.#hasStartedFetch = true;
     const now = performance.now();
     const retired = [...this.pool.sessions].filter((peer) => peer.connection.needsRotation() || peer.failureCount >= MAX_FAILURE_COUNT || peer.isSuspect);
     for (const [url, time] of this.#suspectTimes) if (now - time >= SUSPECT_PENALTY_MS) this.#suspectTimes.delete(url);
@@ -92,6 +102,33 @@ export class SessionSet {
     if (this.pool.transport === 'webtransport' && this.pool.openingSessionCount < maxOpeningCount) {
       for (const peer of this.pool.rankAll()) if (now >= Math.max(ignoresPenalties ? 0 : peer.nextDiscoveryTime, peer.nextProbeTime)) this.#probeReferrer(peer, now);
     }
+  }
+
+  /**
+   * Opens one near session during the first fetch, if all entry nodes seem far. It assumes a fast access link, and so
+   * dials a node that is as far from the referrer as the client is. On a weak link, that session is far and is closed.
+   */
+  async #openEarlySession(): Promise<void> {
+    const startTime = performance.now();
+    await waitForDelay(EARLY_DISCOVERY_DELAY_MS, this.pool.lifetime.signal);
+    const peers = this.pool.rankAll();
+    if (this.pool.transport !== 'auto' || peers.some(({ lastReceiveTime }) => lastReceiveTime > -Infinity)) return;
+    const { referrer, listed } = await Promise.any(
+      peers.slice(0, SESSION_COUNT).map(async (referrer) => ({ referrer, listed: await this.#fetchList(referrer) })));
+    // The list can precede the answer to the referrer's probe.
+    const referrerMs = referrer.roundTripMs ?? (performance.now() - startTime) / NEW_CONNECTION_ROUND_TRIPS;
+    const getDistanceMs = ({ roundTripMs }: Referral): number => Math.abs(referrerMs - roundTripMs);
+    const [nearest] = listed.sort((a, b) => getDistanceMs(a) - getDistanceMs(b));
+    if (!nearest || !this.#isAvailable(nearest) || this.#isDiscoveryAllowed) return;
+    referrer.nextDiscoveryTime = performance.now() + DISCOVERY_INTERVAL_MS;
+    this.pool.openingSessionCount++;
+    await this.#dialReferral(nearest, referrer, MAX_NEAR_HANDSHAKE_MS);
+    this.pool.openingSessionCount--;
+    this.#maintainSessions();
+  }
+
+  #fetchList({ connection }: Peer): Promise<Referral[]> {
+    return runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(connection, signal));
   }
 
   /** Returns the sessions that are far compared with the nearest peer, farthest first. */
@@ -139,13 +176,13 @@ export class SessionSet {
     const [peers, [restored]] = [this.pool.rankAll(), this.#restored];
     if (restored && this.pool.dialer.listFailures().length === 0 && Math.abs(Date.now() - restored.time) <= MAX_REFERRAL_AGE_MS) {
       this.#restored.shift();
-      return this.#isAvailable(restored) ? this.#dialReferral(restored).then(() => true) : this.#startOpening(now);
+      return this.#isAvailable(restored) ? this.#dialReferral(restored) : this.#startOpening(now);
     }
     if (peers.every((peer) => isUnresponsive(peer, now))) {
       const handshakes = this.pool.dialer.listHandshakes();
       const recentUrls = handshakes.filter(({ time }) => now - time < DISCOVERY_INTERVAL_MS).map(({ url }) => url);
       const saved = this.#saved.find((referral) => this.#isAvailable(referral) && !recentUrls.includes(referral.url));
-      if (saved) return this.#dialReferral(saved).then(() => true);
+      if (saved) return this.#dialReferral(saved);
     }
     const reachable = this.#listReferrers(now);
     const penalized = this.#ignoresPenalties(now) ? reachable.filter(({ nextDiscoveryTime }) => nextDiscoveryTime > performance.now() + DISCOVERY_INTERVAL_MS) : [];
@@ -168,7 +205,7 @@ export class SessionSet {
 
   /** If the list has no near node that has not failed, it first tries the referrers that have not been asked since `startTime`. */
   async #dialListedNode(referrer: Peer, startTime: number, isUpgrade: boolean): Promise<boolean> {
-    const listed = await runWithTimeout(DISCOVERY_TIMEOUT_MS, [this.pool.lifetime.signal], (signal) => fetchReferrals(referrer.connection, signal));
+    const listed = await this.#fetchList(referrer);
     const measuredMs = this.pool.rankAll().flatMap(({ roundTripMs }) => roundTripMs ?? []);
     const available = rankReferrals(listed, referrer.roundTripMs ?? 0, measuredMs).filter(({ referral }) => this.#isAvailable(referral));
     const failedUrls = this.pool.dialer.listFailures().map(({ url }) => url);
@@ -178,25 +215,27 @@ export class SessionSet {
     if (!isAcceptable && isUpgrade) return false;
     if (!isAcceptable && await this.#startOpening(startTime)) return true;
     if (!nearest || !this.#isAvailable(nearest.referral) || this.pool.lifetime.signal.aborted) return false;
-    // One node's bad referrals must not use up the handshakes that may fail.
-    if (!(await this.#dialReferral(nearest.referral))) referrer.nextDiscoveryTime = performance.now() + HANDSHAKE_PENALTY_MS;
-    return true;
+    return this.#dialReferral(nearest.referral, referrer);
   }
 
-  /** Returns whether the handshake succeeded. */
-  async #dialReferral(referral: Referral): Promise<boolean> {
+  /** A saved referral has no `referrer`. It closes a session whose handshake has taken over `maxHandshakeMs`. */
+  async #dialReferral(referral: Referral, referrer?: Peer, maxHandshakeMs = Infinity): Promise<true> {
+    const deadline = performance.now() + maxHandshakeMs;
     this.#urls.add(referral.url);
     const session = await this.pool.dialer.openSession(referral);
-    if (session) this.#replaceSaved(referral.url, [referral]);
     if (!session) {
+      // One node's bad referrals must not use up the handshakes that may fail.
+      if (referrer) referrer.nextDiscoveryTime = performance.now() + HANDSHAKE_PENALTY_MS;
       this.#demoteSaved(referral.url);
       this.#urls.delete(referral.url);
-    } else if (this.pool.lifetime.signal.aborted) {
+    } else if (this.pool.lifetime.signal.aborted || performance.now() > deadline) {
       session.close();
+      this.#urls.delete(referral.url);
     } else {
+      this.#replaceSaved(referral.url, [referral]);
       this.#addPeer(new Peer(session));
     }
-    return session !== undefined;
+    return true;
   }
 
   #addPeer(peer: Peer<Session>): void {
