@@ -207,7 +207,7 @@ func (o *operation) sendQuery(ask lookup.Ask) {
 	if o.search.AsksForHead && !ask.Query.IsCheckpointOnly {
 		get.AskForHead(*o.request.Confirmations)
 	}
-	if known := o.fetcher.GetNewestCheckpoint(); known != nil {
+	if known := o.fetcher.GetNewestCheckpoint(); known != nil && !ask.Query.SeeksRegion {
 		sent.knownCheckpoint = known.Encode()
 		get.KnownCheckpoint = wire.ComputeDigest(sent.knownCheckpoint)
 	}

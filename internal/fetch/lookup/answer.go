@@ -19,7 +19,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		l.isAfterSilence = false
 		l.search.forgetSilence(query.peer.wave)
 	}
-	answer.resolveDelay = l.resolveDelay
+	answer.resolveDelay = l.config.Memory.getResolveDelay()
 	l.config.Memory.observeAnswer(now, answer, l.IsSeed(query.Contact))
 	reported := answer
 	answer.Contacts = promoteEquidistant(answer)

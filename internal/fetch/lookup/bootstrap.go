@@ -1,22 +1,14 @@
 package lookup
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"github.com/nuvola-mesh/nuvola/content"
-	"github.com/nuvola-mesh/nuvola/internal/fetch/transfer"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/routing"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 // spareSeedCount more seeds are asked than must answer. It is 30% of 8, rounded up.
 const spareSeedCount = 3
-
-// maxRegionProbeCount bounds the requests of probeOwnRegion, which cost no tokens.
-const maxRegionProbeCount = 3
 
 // FarSeedDelay is by how much the round trip to another continent exceeds a local one.
 const FarSeedDelay = 220 * time.Millisecond
@@ -78,7 +70,7 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 		// The name server's delay is the only measure of the link.
 		resolveDelay := min(max(now.Sub(l.startTime), initialRoundTrip/4), 2*initialRoundTrip)
 		hedgeDelay = computeReplyTimeout(max(resolveDelay, initialRoundTrip/2))
-		l.resolveDelay = cmp.Or(l.resolveDelay, resolveDelay)
+		l.config.Memory.observeResolveDelay(resolveDelay)
 	}
 	for _, query := range l.queries {
 		if query.isAnswered && l.question != CheckpointKey && (!l.config.NeedsQuorum || l.verdict.hasWitnesses()) {
@@ -110,28 +102,6 @@ func (l *Lookup) addSeedPath(contacts []wire.Contact) *path {
 	}
 	l.search.addCandidates(l.spareSeeds, contacts)
 	return l.spareSeeds
-}
-
-// probeOwnRegion asks the contacts of a far seed's answer that may be near the client, after a wave has followed the
-// first referral. The near ones of that wave may be down, or in another region at the same distance.
-func (l *Lookup) probeOwnRegion(now time.Time, answer Answered) {
-	needsPayload := l.question.Kind != content.KindHeader && l.demand != transfer.DemandNone
-	isLate := l.round == 0 && l.search.waveCount > 1 && answer.Query.peer.wave == 1
-	if l.resolveDelay == 0 || !needsPayload || !isLate || l.config.Memory.hasAnswerWithin(l.resolveDelay) {
-		return
-	}
-	source := newChildPath(answer.Query.peer.source, wire.ReferralRoute)
-	l.search.fillPath(source, listEquidistant(answer, routing.NearMargin))
-	wave := l.search.takeSeveral(source, maxRegionProbeCount-l.regionProbeCount)
-	l.regionProbeCount += len(wave)
-	l.askPeers(now, wave, transport.CauseReferral)
-}
-
-// hasAnswerWithin reports whether the nearest peers answer within the reply timeout of roundTrip.
-func (m *Memory) hasAnswerWithin(roundTrip time.Duration) bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	return m.nearRoundTrip <= computeReplyTimeout(roundTrip)
 }
 
 // GetRoundTrip returns the smoothed round trip of all peers, or 0.

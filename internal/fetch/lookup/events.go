@@ -35,7 +35,7 @@ type Answered struct {
 	// IsOutsideAnchor is true if the reply concerns a block that the anchor cannot check.
 	IsOutsideAnchor bool
 
-	// resolveDelay is that of the Lookup.
+	// resolveDelay is that of the Memory.
 	resolveDelay time.Duration
 }
 

@@ -10,15 +10,15 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// The replies to new wallets fill the uplinks of the seeds. So a wallet asks only fullSeedCount of them for its
-// piece, and the others for their checkpoint and lease version alone, which take a quarter of the bytes.
+// The replies to new wallets fill the uplinks of the seeds. So a wallet asks only fullSeedCount of them for a
+// header, and the others for their checkpoint and lease version alone, which take a quarter of the bytes.
 
 const (
 	// fullSeedCount seeds are all silent for 1 wallet in 56 if 3 of 8 are.
 	fullSeedCount = 3
-	// payloadSeedCount includes one that replaces the others if they are silent or far. The holders of a payload
-	// complete its quorum.
-	payloadSeedCount = fullSeedCount + 1
+	// payloadSeedCount seeds are all asked for a payload, which gains from every near referrer. Its holders complete
+	// its quorum.
+	payloadSeedCount = 4
 )
 
 // seedFallback is the request for the piece to a seed that has answered a Query with IsCheckpointOnly.
@@ -60,7 +60,7 @@ func (l *Lookup) askSeeds(now time.Time, seeds []*candidate) {
 	}
 	firstIndex := len(l.queries)
 	l.askPeers(now, seeds, l.getCause())
-	if !l.startsFromSeeds() || l.round > 0 {
+	if !l.startsFromSeeds() || l.round > 0 || l.needsTransfer() {
 		return
 	}
 	for _, query := range l.queries[firstIndex:] {
@@ -85,18 +85,9 @@ func (l *Lookup) planSeedFallback(now time.Time, query *Query) {
 		fallback.nearest = added
 		fallback.dueTime = l.search.nextWaveTime
 	}
-	if fallback.answerCount == l.countFallbackAnswers() {
+	if fallback.answerCount == QuorumSize-1 { // The result waits for a third seed anyway.
 		fallback.dueTime = timing.GetEarlier(fallback.dueTime, now.Add(hedgeMargin))
 	}
-}
-
-// countFallbackAnswers returns how many answers with a checkpoint alone make the fallback due.
-// A header waits for the third seed anyway, whereas a payload gains from a near referrer.
-func (l *Lookup) countFallbackAnswers() int {
-	if l.needsTransfer() {
-		return 1
-	}
-	return QuorumSize - 1
 }
 
 // advanceSeedFallback sends the request if that is due. It returns when it will be, or zero.

@@ -18,7 +18,7 @@ func startEightSeedLookup(kind content.Kind) (_ *Lookup, queries []*Query, askTi
 	return tested, listSeedQueries(tested), askTime
 }
 
-func TestNewWalletAsksThreeSeedsForThePiece(t *testing.T) {
+func TestNewWalletAsksThreeSeedsForAHeaderAndFourForAPayload(t *testing.T) {
 	for kind, expectedCount := range map[content.Kind]int{content.KindHeader: 6, content.KindBody: 4} {
 		_, queries, _ := startEightSeedLookup(kind)
 		if len(queries) != expectedCount {
@@ -26,7 +26,7 @@ func TestNewWalletAsksThreeSeedsForThePiece(t *testing.T) {
 		}
 		for index, query := range queries {
 			isShort := query.Request.Key() == CheckpointKey && query.Request.ReferralCount == 0
-			if isShort != (index >= fullSeedCount) {
+			if isShort != (index >= fullSeedCount && kind == content.KindHeader) {
 				t.Errorf("%v: request %d is %+v", kind, index, query.Request)
 			}
 		}
@@ -46,7 +46,7 @@ func TestNewWalletAsksBootnodesForAHeaderOnlyIfNoSeedResolves(t *testing.T) {
 }
 
 func TestSeedThatShowedItsCheckpointReplacesSilentSeeds(t *testing.T) {
-	for kind, answerCount := range map[content.Kind]int{content.KindHeader: 2, content.KindBody: 1} {
+	for kind, answerCount := range map[content.Kind]int{content.KindHeader: 2, content.KindItem: 2} {
 		tested, queries, askTime := startEightSeedLookup(kind)
 		now := askTime.Add(50 * time.Millisecond)
 		for _, query := range queries[fullSeedCount:][:answerCount] {
@@ -64,7 +64,7 @@ func TestSeedThatShowedItsCheckpointReplacesSilentSeeds(t *testing.T) {
 }
 
 func TestSeedThatShowedItsCheckpointIsAskedIfNoOtherHasThePiece(t *testing.T) {
-	tested, queries, askTime := startEightSeedLookup(content.KindBody)
+	tested, queries, askTime := startEightSeedLookup(content.KindHeader)
 	now := askTime.Add(50 * time.Millisecond)
 	for _, query := range queries {
 		tested.Step(now, Answered{Query: query, RoundTrip: now.Sub(askTime), Evidence: new(content.Evidence)})

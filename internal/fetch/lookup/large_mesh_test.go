@@ -34,7 +34,7 @@ var (
 
 const (
 	// Each period has a second of load, in which every wallet fetches once. The last measuredPeriodCount are measured.
-	periodCount, measuredPeriodCount = 6, 2
+	periodCount, measuredPeriodCount = 5, 3
 	periodInterval                   = 30 * time.Second
 	fetchesPerNode                   = 0.6
 	dayBlockCount                    = 7200
@@ -65,15 +65,19 @@ type modelWallet struct {
 
 type modelFetch struct {
 	*largeMesh
-	wallet   *modelWallet
-	lookup   *lookup.Lookup
-	deadline time.Time
-	number   uint64
-	size     float64
+	wallet      *modelWallet
+	lookup      *lookup.Lookup
+	deadline    time.Time
+	isFirst     bool
+	answerCount int
+	number      uint64
+	size        float64
 	// remainingSize bytes were left at updateTime, and arrive at rate from holderCount holders.
 	remainingSize, rate float64
 	holderCount         int
-	updateTime          time.Duration
+	// offeredRate includes the holders whose first bytes have not arrived.
+	offeredRate float64
+	updateTime  time.Duration
 
 	fetchTime, latency                       time.Duration
 	requestCount, refusalCount, ownerQueries int
@@ -107,20 +111,21 @@ func (m *largeMesh) drawDepth() uint64 {
 func (m *largeMesh) startFetch(wallet *modelWallet) {
 	depth := m.drawDepth()
 	f := &modelFetch{largeMesh: m, wallet: wallet, number: m.checkpoint.Size - 1 - depth, fetchTime: m.now}
+	f.isFirst = !wallet.memory.HasAnswer()
 	key, reference := content.Key{Kind: content.KindHeader, Reference: content.ByNumber(f.number)}, "number"
 	if depth > dayBlockCount || m.random.IntN(3) == 0 {
 		key.Reference, reference = content.ByHash(computeBlockHash(f.number)), "hash"
 	}
 	if m.random.IntN(2) == 0 && (depth >= unconfirmedCount || reference == "hash") {
 		key.Kind = content.KindBody
-		f.size = 450_000 * math.Exp(0.45*rand.New(rand.NewPCG(f.number, 1)).NormFloat64()-0.1)
+		f.size = 600_000 * math.Exp(0.45*rand.New(rand.NewPCG(f.number, 1)).NormFloat64()-0.1)
 		if depth > dayBlockCount {
 			f.size /= 15
 		}
 	}
 	config := lookup.Config{
 		Key: key, Directory: wallet.contacts, Memory: &wallet.memory, ReadWallClock: m.getTime, MaxRounds: 4,
-		NeedsQuorum: !wallet.memory.HasAnswer() || reference == "number" && depth < tipCount,
+		NeedsQuorum: f.isFirst || reference == "number" && depth < tipCount,
 		IsExcluded:  func(wire.Contact) bool { return false },
 	}
 	if wallet.contacts.NeedsSeeds() {
@@ -130,12 +135,14 @@ func (m *largeMesh) startFetch(wallet *modelWallet) {
 	if m.isMeasured {
 		band := [...]string{"a. newest", "b. slot", "c. day", "d. old"}[slices.IndexFunc(
 			[]uint64{tipCount, wire.SlotDepth, dayBlockCount, math.MaxUint64}, func(end uint64) bool { return depth < end })]
-		name := fmt.Sprintf("%v, returning, %s by %s", key.Kind, band, reference)
-		if !wallet.memory.HasAnswer() {
-			name = fmt.Sprintf("%v, new", key.Kind)
+		region := netsim.Field.GetRegion(wallet.host)
+		names := []string{fmt.Sprintf(", returning, %s by %s", band, reference), fmt.Sprintf("; returning in %c", region)}
+		if f.isFirst {
+			names = []string{fmt.Sprintf(", new in %c", region)}
 		}
-		m.rows[name] = append(m.rows[name], f)
-		m.rows[key.Kind.String()] = append(m.rows[key.Kind.String()], f)
+		for _, name := range append(names, "") {
+			m.rows[key.Kind.String()+name] = append(m.rows[key.Kind.String()+name], f)
+		}
 	}
 	f.lookup = lookup.New(config)
 	f.stepLookup(lookup.Timeout{})
@@ -152,10 +159,12 @@ func (f *modelFetch) stepLookup(event lookup.Event) {
 	if f.latency > 0 {
 		return
 	}
-	f.applyEvent(event)
+	if f.applyEvent(event); f.latency > 0 {
+		return
+	}
 	deadline := f.applyEvent(lookup.Timeout{})
-	if f.holderCount == 0 {
-		if dueTime := f.applyEvent(lookup.AnswersMissing{Count: f.countMissingAnswers()}); !dueTime.IsZero() && dueTime.Before(deadline) {
+	if f.answerCount == 0 {
+		if dueTime := f.applyEvent(lookup.AnswersMissing{Count: 1}); !dueTime.IsZero() && dueTime.Before(deadline) {
 			deadline = dueTime
 		}
 	}
@@ -168,13 +177,6 @@ func (f *modelFetch) stepLookup(event lookup.Event) {
 			}
 		})
 	}
-}
-
-func (f *modelFetch) countMissingAnswers() int {
-	if f.updateTime > 0 {
-		return 0
-	}
-	return 1
 }
 
 func (f *modelFetch) applyEvent(event lookup.Event) time.Time {
@@ -199,8 +201,19 @@ func (f *modelFetch) applyEvent(event lookup.Event) time.Time {
 func (f *modelFetch) finish() {
 	if f.latency == 0 {
 		f.latency = f.now - f.fetchTime
-		f.events.Add(f.now, func() { f.applyEvent(lookup.Closed{}); f.lookup = nil })
+		f.events.Add(f.now, f.closeAfterQuorum)
 		f.wallet.memory.Budget.RecordSuccess()
+	}
+}
+
+// closeAfterQuorum lets a first fetch read further replies, whose time it does not count.
+func (f *modelFetch) closeAfterQuorum() {
+	if f.lookup == nil {
+		return
+	}
+	if f.applyEvent(lookup.Concluded{}); !f.isFirst || f.answerCount >= lookup.QuorumSize {
+		f.applyEvent(lookup.Closed{})
+		f.lookup = nil
 	}
 }
 
@@ -216,7 +229,9 @@ func (f *modelFetch) getRoundTrip(node *scriptedNode) time.Duration {
 }
 
 func (f *modelFetch) sendQuery(query *lookup.Query) {
-	f.requestCount++
+	if f.requestCount++; f.wallet.memory.HasAnswer() && !query.SeeksRegion {
+		query.Request.KnownCheckpoint[0] = 1
+	}
 	node := f.byPosition[query.Contact.Position]
 	if f.traceStep(node, "asked"); node == nil || node.isDown {
 		return
@@ -230,17 +245,21 @@ func (f *modelFetch) sendQuery(query *lookup.Query) {
 			return
 		}
 		f.events.Add(f.now+delay+roundTrip/2, func() {
-			if f.latency > 0 {
+			if f.lookup == nil {
 				return
 			}
 			if answer.RoundTrip = f.now - sendTime; answer.Availability == wire.AvailabilityBusy {
 				f.refusalCount++
 			}
 			f.traceStep(node, [...]string{"referred", "", "holds", "busy"}[answer.Availability])
-			f.updateTime = max(f.updateTime, 1)
+			f.answerCount++
+			wasFinished := f.latency > 0
 			f.wallet.contacts.ReportAnswer(query.Contact)
 			f.wallet.contacts.ReportReferral(answer.Contacts)
-			f.stepLookup(answer)
+			if f.stepLookup(answer); wasFinished {
+				f.applyEvent(answer)
+				f.closeAfterQuorum()
+			}
 		})
 	})
 }
@@ -281,7 +300,7 @@ func (f *modelFetch) buildAnswer(node *scriptedNode, query *lookup.Query) (answe
 		}
 	}
 	peers, kind := f.selectReferral(node, answer.Position, holders, slot, count)
-	if node.isSeed {
+	if query.Request.KnownCheckpoint == (wire.Digest{}) && (!isHolder || f.size == 0) {
 		peers = f.appendFarRegions(node, peers, answer.Position, slot)
 	}
 	for _, peer := range peers {
@@ -311,7 +330,7 @@ func (f *modelFetch) addHolder(query *lookup.Query) {
 			rate /= 2
 		}
 	}
-	if query.Request.IsContended() {
+	if query.Request.IsContended() && len(node.sessions) > 1 {
 		rate = min(rate, 10*netsim.Mbit)
 	}
 	if f.holderCount++; f.holderCount == 1 {
@@ -320,14 +339,15 @@ func (f *modelFetch) addHolder(query *lookup.Query) {
 	if f.rate < wifiRate && len(node.sessions) > 0 {
 		node.sessions[len(node.sessions)-1].isTransferring = true
 	}
+	f.offeredRate += rate
 	roundTrip := f.getRoundTrip(node)
 	f.events.Add(f.now+roundTrip, func() { f.raiseRate(rate) })
-	f.events.Add(f.now, func() { f.reportDemand(rate, roundTrip) })
+	f.events.Add(f.now, func() { f.reportDemand(roundTrip) })
 }
 
 // reportDemand asks for more holders while the payload needs over 3 round trips at a rate below the downlink's.
-func (f *modelFetch) reportDemand(addedRate float64, roundTrip time.Duration) {
-	rate, demand := min(addedRate*float64(f.holderCount), wifiRate), transfer.DemandNone
+func (f *modelFetch) reportDemand(roundTrip time.Duration) {
+	rate, demand := min(f.offeredRate, wifiRate), transfer.DemandNone
 	if rate*1.2 < wifiRate && f.remainingSize > rate*3*(roundTrip+20*time.Millisecond).Seconds() {
 		demand = transfer.DemandMore
 	}
@@ -347,7 +367,7 @@ func (m *largeMesh) runPeriod(wallets []*modelWallet) {
 		node.requestCount = 0
 	}
 	for index := range wallets {
-		if wallets[index] == nil || m.random.IntN(5) == 0 {
+		if wallets[index] == nil || m.random.IntN(3) == 0 {
 			wallets[index] = &modelWallet{host: getScriptedHost(0, index), contacts: routing.NewContactCache(m.bootnodes, m.seeds...)}
 		}
 		m.events.Add(m.now+time.Duration(m.random.Int64N(int64(time.Second))), func() { m.startFetch(wallets[index]) })
@@ -371,8 +391,8 @@ func (m *largeMesh) logRows(t *testing.T) {
 		}
 		slices.Sort(latencies)
 		count := float64(len(latencies))
-		t.Logf("%-38s %5.0f fetches, p50 %3d, p99 %4d ms, %4.1f requests, %.2f to live owners, %2.0f%% refused", name, count,
-			latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(),
+		t.Logf("%-38s %5.0f fetches, p50 %3d, p90 %3d, p99 %4d ms, %4.1f requests, %.2f to live owners, %2.0f%% refused", name, count,
+			latencies[len(latencies)/2].Milliseconds(), latencies[len(latencies)*9/10].Milliseconds(), latencies[len(latencies)*99/100].Milliseconds(),
 			requestCount/count, ownerCount/count, 100*refusedCount/count)
 	}
 	busiest := slices.MaxFunc(m.nodes[scriptedSeedCount:], func(a, b *scriptedNode) int { return a.requestCount - b.requestCount })

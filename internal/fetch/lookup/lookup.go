@@ -95,6 +95,8 @@ type Query struct {
 	Request wire.Get
 	// IsCheckpointOnly is true if Request is for CheckpointKey in place of the piece.
 	IsCheckpointOnly bool
+	// SeeksRegion is true if Request must leave KnownCheckpoint zero, which makes the peer name nodes of all regions.
+	SeeksRegion bool
 
 	peer       *candidate
 	sendTime   time.Time
@@ -119,8 +121,6 @@ type Lookup struct {
 	foundSeeds []wire.Contact
 	// spareSeeds is their path in the current search.
 	spareSeeds *path
-	// resolveDelay is the time that the name server took, if that is the client's first measure of its link, or 0.
-	resolveDelay time.Duration
 	// regionProbeCount requests have followed the later referrals of far seeds.
 	regionProbeCount int
 
@@ -195,9 +195,9 @@ func (l *Lookup) Step(now time.Time, event Event) (actions []Action, deadline ti
 	switch event := event.(type) {
 	case Answered:
 		l.extensionTime = now.Add(max(l.extensionTime.Sub(now), hedgeMargin)) // The same wave may find more holders.
-		if count := len(l.queries); count > 0 {
+		if count := len(l.queries); count > 0 && event.IsComplete {
 			dueTime := l.queries[count-1].sendTime.Add(min(event.RoundTrip, maxRoundTrip) + hedgeMargin)
-			l.extensionTime = now.Add(max(l.extensionTime.Sub(now), dueTime.Sub(now))) // So may a later one.
+			l.extensionTime = now.Add(max(l.extensionTime.Sub(now), dueTime.Sub(now))) // So may a later one, at this holder's distance.
 		}
 		l.handleAnswer(now, event)
 	case Discarded:
@@ -449,10 +449,11 @@ func (l *Lookup) askPeers(now time.Time, peers []*candidate, cause transport.Cau
 	}
 	firstIndex := len(l.queries)
 	nearIndex := slices.IndexFunc(peers, func(peer *candidate) bool { return l.config.Memory.hasAnsweredNearby(peer.contact) })
+	seeksRegion := l.isWalletRead() && l.search.isFirst && l.search.waveCount <= 2 && l.config.Memory.seeksRegion()
 	for index, peer := range peers {
 		if peer.isPending = !l.config.IsExcluded(peer.contact); peer.isPending {
 			l.refusals.recordQuery(now)
-			query := &Query{Contact: peer.contact, Request: *get, peer: peer, sendTime: now}
+			query := &Query{Contact: peer.contact, Request: *get, SeeksRegion: seeksRegion, peer: peer, sendTime: now}
 			l.queries, l.actions = append(l.queries, query), append(l.actions, Ask{query, index == nearIndex, cause})
 		}
 	}

@@ -10,7 +10,6 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
-	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 const (
@@ -40,9 +39,12 @@ type Memory struct {
 	// isSingleRegion is true if the latest full referral has named no far peers.
 	isSingleRegion bool
 	// nearCandidates may be far nearer than nearPeers. candidateCount have been asked since candidateTime.
-	nearCandidates []wire.Contact
+	nearCandidates []nearCandidate
 	candidateCount int
 	candidateTime  time.Time
+	// resolveDelay is the time that the name server took before any peer had answered, or 0. It is about the round trip
+	// inside the client's region.
+	resolveDelay time.Duration
 	// slotListTime is the wall-clock time at which a near peer last answered a request for its slot peers.
 	slotListTime time.Time
 	// clocks has one reading for each peer, oldest first.

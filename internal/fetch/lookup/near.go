@@ -14,12 +14,6 @@ import (
 // A report is a claim, so it only chooses some requests of a wave, and the first measurement replaces it.
 
 const (
-	// One of equidistantCount contacts is live in 91% of the cases while 30% of the nodes are down.
-	equidistantCount = 2
-	// maxCandidateCount requests in a slotListLifetime look for a nearer region. A slow access network wastes them.
-	maxCandidateCount = 2 * equidistantCount
-	// typicalAccessDelay is what a wireless LAN adds to a round trip.
-	typicalAccessDelay = 10 * time.Millisecond
 	// maxOutlierCount contacts of a referral may seem far because the referrer has not measured them well.
 	maxOutlierCount = 1
 )
@@ -47,12 +41,14 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	peer, sample := answer.Query.Contact, min(answer.RoundTrip, maxRoundTrip)
-	if m.nearRoundTrip == 0 {
+	if m.removeNearCandidate(peer); m.nearRoundTrip == 0 {
 		m.roundTrip, m.nearRoundTrip = sample, sample
 	}
 	if sample+routing.NearMargin < m.nearRoundTrip {
 		clear(m.nearPeers)
-		m.nearCandidates = nil
+		if m.resolveDelay == 0 {
+			m.nearCandidates = nil
+		}
 	}
 	m.roundTrip += (sample - m.roundTrip) / 8
 	if len(answer.RoundTrips) >= shortListLength {
@@ -65,6 +61,9 @@ func (m *Memory) observeAnswer(now time.Time, answer Answered, isSeed bool) {
 	if m.nearRoundTrip = max(min(sample, m.nearRoundTrip), 1); sample > m.nearRoundTrip+routing.NearMargin {
 		if wasNear {
 			delete(m.nearPeers, getCell(peer))
+		}
+		if len(m.nearPeers) == 0 { // The nearest peer may be a seed that has named no contacts.
+			m.addNearCandidates(answer)
 		}
 		return
 	}
@@ -167,74 +166,10 @@ func (m *Memory) hasAnsweredNearby(peer wire.Contact) bool {
 func (m *Memory) checkSilence(peer wire.Contact, age time.Duration) (isSilent bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.removeNearCandidate(peer)
 	if m.isNearPeer(peer) && m.nearRoundTrip > 0 && age > computeReplyTimeout(m.nearRoundTrip) {
 		delete(m.nearPeers, getCell(peer))
 		return true
 	}
 	return age > computeReplyTimeout(cmp.Or(2*m.roundTrip-m.nearRoundTrip, initialRoundTrip)) // The mean includes near peers.
-}
-
-// listEquidistant returns up to two contacts of answer that are as far from the referrer as the client is, apart
-// from its access network, and over minExcess farther than its nearest. If the referrer is far, only those can be near
-// the client.
-func listEquidistant(answer Answered, minExcess time.Duration) (contacts []wire.Contact) {
-	if len(answer.RoundTrips) == 0 {
-		return nil
-	}
-	nearest := slices.Min(answer.RoundTrips)
-	accessDelay := typicalAccessDelay
-	if answer.resolveDelay > 0 {
-		accessDelay = max(answer.resolveDelay-nearest, 0)
-	}
-	var indexes []int
-	for index, roundTrip := range answer.RoundTrips {
-		difference := answer.RoundTrip - roundTrip
-		if difference > -routing.NearMargin/4 && difference < 2*routing.NearMargin && roundTrip > nearest+minExcess {
-			indexes = append(indexes, index)
-		}
-	}
-	// Contacts that differ only by jitter keep their order, in which holders come first.
-	computeError := func(index int) time.Duration {
-		return (answer.RoundTrip - accessDelay - answer.RoundTrips[index]).Abs() / (routing.NearMargin / 4)
-	}
-	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(computeError(a), computeError(b)) })
-	for _, index := range indexes[:min(len(indexes), equidistantCount)] {
-		contacts = append(contacts, answer.Contacts[index])
-	}
-	return contacts
-}
-
-// promoteEquidistant returns the contacts of answer with those of listEquidistant in the second and fourth position.
-func promoteEquidistant(answer Answered) []wire.Contact {
-	contacts := answer.Contacts
-	for index, promoted := range listEquidistant(answer, routing.NearMargin) {
-		contacts = slices.Insert(slices.Clone(contacts), min(1+2*index, len(contacts)), promoted)
-	}
-	return contacts
-}
-
-// addNearCandidates takes the answer of one of the nearest known peers. A client that starts from far seeds and reads
-// only recent headers follows no referral, and would stay in their region. It requires m.mutex.
-func (m *Memory) addNearCandidates(answer Answered) {
-	// A smaller excess looks like a cellular access network.
-	for _, contact := range listEquidistant(answer, 2*routing.NearMargin) {
-		if len(m.nearCandidates) < maxCandidateCount && !slices.Contains(m.nearCandidates, contact) {
-			m.nearCandidates = append(m.nearCandidates, contact)
-		}
-	}
-}
-
-// takeNearCandidates returns the contacts to add to a first wave.
-func (m *Memory) takeNearCandidates(now time.Time) []wire.Contact {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if now.Sub(m.candidateTime).Abs() > slotListLifetime {
-		m.candidateTime = now
-		m.candidateCount = 0
-	}
-	count := min(len(m.nearCandidates), equidistantCount, maxCandidateCount-m.candidateCount)
-	taken := m.nearCandidates[:count]
-	m.nearCandidates = m.nearCandidates[count:]
-	m.candidateCount += count
-	return taken
 }

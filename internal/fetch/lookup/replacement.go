@@ -74,8 +74,8 @@ func (l *Lookup) findAnswerDueTime(now time.Time) (dueTime time.Time) {
 	if l.config.LateSeedCount > 0 {
 		// The nearest seed that has answered may itself be far.
 		nearTimeout := l.config.Memory.GetNearTimeout()
-		if l.resolveDelay > 0 {
-			nearTimeout = min(nearTimeout, computeReplyTimeout(max(l.resolveDelay, initialRoundTrip/2)))
+		if resolveDelay := l.config.Memory.getResolveDelay(); resolveDelay > 0 {
+			nearTimeout = min(nearTimeout, computeReplyTimeout(max(resolveDelay, initialRoundTrip/2)))
 		}
 		timeout = max(timeout, nearTimeout+FarSeedDelay*3/4)
 	}

@@ -15,7 +15,7 @@ import (
 
 // The scripted nodes imitate the tables, the referrals and the admission of package serving. They move no bytes.
 const (
-	scriptedSeedCount, silentSeedCount = 8, 3
+	scriptedSeedCount = 8
 	// A table has bucketSize peers in each cell, of which up to half were chosen for their nearness.
 	cellCount, bucketSize   = 256, 4
 	ownerCount, regionCount = 17, 4
@@ -24,7 +24,7 @@ const (
 	// A referral names up to leadingCount slot holders, or near holders, first.
 	leadingCount = 4
 	// A node knows of noticedPercent of its peers' outages.
-	noticedPercent = 70
+	noticedPercent = 30
 	// A node with over samplingRate requests a second names random slot holders from outside its table.
 	samplingRate = 16
 	// An admitted read counts against others for sessionTime.
@@ -75,7 +75,8 @@ func newScriptedMesh(nodeCount int, random *rand.Rand) *scriptedMesh {
 		binary.BigEndian.PutUint64(node.PublicKey[:], node.Position)
 		node.uplink = float64(netsim.Field.DrawNodeLink(random).Uplink)
 		node.keepsSlot = node.uplink > 5*netsim.Mbit && !node.isSeed
-		node.isDown = index < silentSeedCount || !node.isSeed && random.Float64() < 0.3
+		// Only the two largest regions keep a seed.
+		node.isDown = node.isSeed && (node.region == 'C' || index == 0) || !node.isSeed && random.Float64() < 0.3
 		m.nodes = append(m.nodes, node)
 		cell := node.Position >> 56
 		m.cells[cell] = append(m.cells[cell], node)
@@ -179,8 +180,7 @@ func (m *scriptedMesh) appendFarRegions(node *scriptedNode, peers []*scriptedNod
 		if slot >= 0 {
 			cell = uint64(slot)<<4 | m.random.Uint64N(16)
 		}
-		source := &scriptedNode{Contact: wire.Contact{Position: m.random.Uint64()}, region: node.region}
-		for _, peer := range m.listBucket(source, cell) {
+		for _, peer := range m.listBucket(node, cell) {
 			if counts[peer.region] < 2 && (slot < 0 || peer.keepsSlot) {
 				counts[peer.region]++
 				peers = append(peers, peer)
