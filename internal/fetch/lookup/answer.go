@@ -57,6 +57,7 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		return
 	}
 	l.classifyPeer(now, answer, isProven && answer.IsComplete, !hasResolved && l.expectsBetterAnswer(answer))
+	l.markNearCandidates(reported)
 	l.probeOwnRegion(now, reported)
 }
 
