@@ -57,7 +57,6 @@ func (l *Lookup) handleAnswer(now time.Time, answer Answered) {
 		return
 	}
 	l.classifyPeer(now, answer, isProven && answer.IsComplete, !hasResolved && l.expectsBetterAnswer(answer))
-	l.markNearCandidates(reported)
 	l.probeOwnRegion(now, reported)
 }
 

@@ -153,8 +153,6 @@ type Lookup struct {
 
 	// replacementCount waves have replaced silent peers, and slotListCount requests have asked for slot peers.
 	replacementCount, slotListCount int
-	// nearHedgeCount waves have asked only the near contacts of referrals.
-	nearHedgeCount int
 	// lacksSlotPeers is true if the block is in a slot of which the client knows too few nodes.
 	lacksSlotPeers bool
 	// isConcluded is true once the fetch has an outcome, and needs only answers for a quorum.
@@ -261,7 +259,7 @@ func (l *Lookup) advance(now time.Time) (deadline time.Time, err error) {
 	if l.needsHolder() {
 		fallbackTime := l.advanceSeedFallback(now)
 		err := l.advanceSearch(now)
-		return timing.GetEarlier(timing.GetEarlier(l.search.nextWaveTime, fallbackTime), l.advanceNearHedge(now)), err
+		return timing.GetEarlier(l.search.nextWaveTime, fallbackTime), err
 	}
 	if !now.Before(l.extensionTime) {
 		l.extendSearch(now)

@@ -53,8 +53,6 @@ type candidate struct {
 	// wave is the 1-based wave of the current round that asked the peer, or 0.
 	wave              int
 	isPending, isBusy bool
-	// isNear is true if a near referrer has reported it as near.
-	isNear bool
 	// source is the path from which it was last asked.
 	source *path
 }
@@ -266,9 +264,6 @@ func (s *search) takeWave(now time.Time, hedgeDelay time.Duration, duePeers []wi
 		s.referralWave = s.waveCount
 	}
 	wave := s.takeSeveral(s.followed, min(width, s.widths[1]))
-	if len(wave) == 0 {
-		wave = s.takeNear(width / 2)
-	}
 	if s.isOverloaded() { // The other lists name the holders that a crowd has saturated.
 		wave = append(wave, s.takeSeveral(s.redirect, min(redirectWidth, width-len(wave)))...)
 	}
