@@ -63,18 +63,18 @@ func (p *Prober) sampleBucket(target uint64) {
 	})
 	candidates = errors.orderCandidates(SampleSlice(candidates, len(candidates)), samplesPerRound/nearShareDivisor)
 	for _, contact := range candidates[:min(len(candidates), samplesPerRound)] {
-		go p.pingSample(contact)
+		go p.pingSample(contact, sendTime)
 	}
 }
 
 // pingSample sends a ping without a sender, so that contact neither probes nor admits this node.
-func (p *Prober) pingSample(contact wire.Contact) {
+func (p *Prober) pingSample(contact wire.Contact, roundStart time.Time) {
 	var pong wire.Pong
 	sendTime := time.Now()
 	requester := p.endpoint.WithCause(transport.CauseDiscovery)
 	timeouts := []time.Duration{sampleTimeout}
 	err := requester.ExchangeWithTimeouts(p.ctx, contact, new(wire.Ping), &pong, maxPingSize, timeouts)
 	if err == nil && isOwnAddress(&pong, contact.Address) && !pong.Status.ContradictsKey(contact) {
-		p.table.recordSample(contact, pong.Status, max(time.Since(sendTime), time.Nanosecond), time.Now())
+		p.table.recordSample(contact, pong.Status, max(time.Since(sendTime), time.Nanosecond), roundStart)
 	}
 }

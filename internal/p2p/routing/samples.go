@@ -19,6 +19,9 @@ const (
 	maxSamplesPerSlot = 256
 	// minSamplingDepth is that of a mesh of 1,024 nodes. A table holds much of a smaller one.
 	minSamplingDepth = 3
+	// A referral draws from maxHoldersPerRound of each round's samples. An honest source yields about that many near
+	// slot holders or more, and a dishonest one could make all samplesPerRound its own.
+	maxHoldersPerRound = 3
 )
 
 // selectSamplingSource returns a usable peer in the far bucket of target, and the length of that bucket's prefix.
@@ -37,6 +40,7 @@ func (t *Table) selectSamplingSource(target uint64, now time.Time) (source wire.
 }
 
 // recordSample notes the answer of contact, unless it is a peer or exceeds the subnet limits of its bucket.
+// The samples of one round have the same now.
 func (t *Table) recordSample(contact wire.Contact, status wire.Status, roundTrip time.Duration, now time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -106,15 +110,30 @@ func (t *Table) listBucketSamples(position uint64, now time.Time) (samples []*Pe
 	return samples
 }
 
+// drawSlotSamples returns up to maxHoldersPerRound random near holders of slot from each round.
+func (t *Table) drawSlotSamples(slot int, firstNumber uint64, now time.Time) (drawn []*Peer) {
+	var holders []*Peer
+	for _, sample := range t.getSamples(slot, now) {
+		if t.isNear(sample) && sample.Status.SlotStart.Covers(firstNumber) {
+			holders = append(holders, sample)
+		}
+	}
+	slices.SortFunc(holders, func(a, b *Peer) int { return a.LastSeen.Compare(b.LastSeen) })
+	for len(holders) > 0 {
+		count := 1
+		for count < len(holders) && holders[count].LastSeen.Equal(holders[0].LastSeen) {
+			count++
+		}
+		drawn = append(drawn, SampleSlice(holders[:count], maxHoldersPerRound)...)
+		holders = holders[count:]
+	}
+	return drawn
+}
+
 // mixSlotSamples returns up to count holders of slot from firstNumber on. Each is a random near sample, or the next
 // of peers, which are best first. The next of peers weighs as much as count samples if it is near.
 func (t *Table) mixSlotSamples(peers []*Peer, slot int, firstNumber uint64, count int, now time.Time) []*Peer {
-	var samples []*Peer
-	for _, sample := range t.getSamples(slot, now) {
-		if t.isNear(sample) && sample.Status.SlotStart.Covers(firstNumber) {
-			samples = append(samples, sample)
-		}
-	}
+	samples := t.drawSlotSamples(slot, firstNumber, now)
 	if len(samples) == 0 {
 		return peers
 	}

@@ -40,8 +40,9 @@ func TestSamplesAreNamedOnlyWhileCurrentAndWithinSubnetLimits(t *testing.T) {
 				host[2] = 0
 			}
 			contact.Address = netip.AddrPortFrom(netip.AddrFrom4(host), 1)
-			table.recordSample(contact, test.status, roundTrip, startTime)
-			table.recordSample(contact, test.status, roundTrip, startTime)
+			roundStart := startTime.Add(time.Duration(index) - sampleCount)
+			table.recordSample(contact, test.status, roundTrip, roundStart)
+			table.recordSample(contact, test.status, roundTrip, roundStart)
 		}
 		now := startTime.Add(test.age)
 		if test.hasOutage {
@@ -52,6 +53,36 @@ func TestSamplesAreNamedOnlyWhileCurrentAndWithinSubnetLimits(t *testing.T) {
 		if len(selected) != test.expectedCount {
 			t.Errorf("%s: %d samples are named, expected %d", name, len(selected), test.expectedCount)
 		}
+	}
+}
+
+func TestSourceOfManySamplesGainsNoShareOfSlotHolders(t *testing.T) {
+	const roundCount, referralCount, roundTrip = 10, 2000, 20 * time.Millisecond
+	table := buildLargeTable(rand.New(rand.NewPCG(1, 1)))
+	position := ^table.self &^ 0xffff
+	for round := range uint64(roundCount) {
+		sampleCount := uint64(maxHoldersPerRound)
+		if round == 0 {
+			sampleCount = samplesPerRound
+		}
+		for index := range sampleCount {
+			status := wire.Status{KeepsHeaders: true, SlotStart: 1}
+			table.recordSample(newContactAt(position+round<<8+index), status, roundTrip, startTime.Add(time.Duration(round)))
+		}
+	}
+	namedCounts := make(map[wire.Contact]int)
+	firstRoundCount := 0
+	for range referralCount {
+		selected, _ := table.SelectSlotPeers(wire.GetNodeSlot(position), math.MaxUint64, 1, startTime)
+		if namedCounts[selected[0].Contact]++; selected[0].Contact.Position&^0xff == position {
+			firstRoundCount++
+		}
+	}
+	if maxCount := referralCount / roundCount * 3 / 2; firstRoundCount > maxCount {
+		t.Errorf("%d referrals name a sample of the first round, expected at most %d", firstRoundCount, maxCount)
+	}
+	if expected := samplesPerRound + (roundCount-1)*maxHoldersPerRound; len(namedCounts) < expected {
+		t.Errorf("%d nodes are named, expected all %d samples", len(namedCounts), expected)
 	}
 }
 
