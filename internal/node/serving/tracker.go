@@ -23,10 +23,9 @@ const (
 	hotTimeout     = 500 * time.Millisecond
 	// Each missing uplink earns invitationFactor invitations: some nodes are down, and the swarm must also supply its own fills.
 	invitationFactor = 3
-	// One node of a slot can be overloaded while thousands are idle. The slot lacks uplinks only if minWaitingCount of the
-	// refused wallets, and 1/waitingShareDivisor of them, had found no holder before.
-	minWaitingCount     = 2
-	waitingShareDivisor = 4
+	// A wallet asks about slotWaveWidth live nodes of a slot, and needs one. Refused reads that would fill fewer uplinks
+	// than that have only coincided at this node.
+	slotWaveWidth = 3
 )
 
 // trackedSwarm is what a node knows about the spread of one block.
@@ -37,9 +36,8 @@ type trackedSwarm struct {
 
 // crowd is the refusals since a pause of hotTimeout.
 type crowd struct {
-	// wallets are the first distinct ones, of which waitingCount had been refused before.
+	// wallets are the first distinct ones.
 	wallets            []netip.AddrPort
-	waitingCount       int
 	startTime, endTime time.Time
 	invitationCount    int
 }
@@ -53,7 +51,8 @@ type refusal struct {
 	hasSlot bool
 }
 
-// isDemand excludes later refusals, so a wallet causes few copies however long it waits.
+// isDemand excludes later refusals, so a wallet causes few copies however long it waits. Those that have waited for a
+// slot to fill were not counted before.
 func (r refusal) isDemand() bool { return r.waitTime == 0 || r.hasSlot && r.waitTime <= lateWaitTime }
 
 // tracker follows the swarms that a node takes part in. It does no I/O and is safe for concurrent use.
@@ -116,16 +115,12 @@ func (t *tracker) observeRefusal(id content.ID, refused refusal, now time.Time) 
 	}
 	if swarm.endTime = now; len(swarm.wallets) < maxMemberCount && !slices.Contains(swarm.wallets, refused.address) {
 		swarm.wallets = append(swarm.wallets, refused.address)
-		if refused.waitTime > 0 {
-			swarm.waitingCount++
-		}
 	}
-	walletCount := len(swarm.wallets)
-	isSlotSufficient := refused.hasSlot && swarm.waitingCount < max(minWaitingCount, walletCount/waitingShareDivisor)
-	if walletCount < hotWalletCount || isSlotSufficient {
+	demandSeconds := float64(len(swarm.wallets)) * min(refused.sendTime, hotTimeout).Seconds()
+	uplinkCount := demandSeconds / max(now.Sub(swarm.startTime), horizon).Seconds()
+	if len(swarm.wallets) < hotWalletCount || refused.hasSlot && uplinkCount < slotWaveWidth {
 		return 0
 	}
-	uplinkCount := float64(walletCount) * min(refused.sendTime, hotTimeout).Seconds() / max(now.Sub(swarm.startTime), horizon).Seconds()
 	invitationCount = max(0, min(int(invitationFactor*uplinkCount), maxMemberCount)-swarm.invitationCount)
 	swarm.invitationCount += invitationCount
 	return invitationCount

@@ -30,20 +30,21 @@ func TestInvitationsFollowTheRateOfRefusalsNotTheirTotal(t *testing.T) {
 	}
 }
 
-func TestSlotHolderInvitesOnlyIfWalletsFindNoOtherHolder(t *testing.T) {
-	const interval = 25 * time.Millisecond
+func TestSlotHolderInvitesOnlyForMoreDemandThanOneWaveCanServe(t *testing.T) {
 	for _, test := range []struct {
-		waitingPeriod int
-		waitTime      time.Duration
-		isInviting    bool
-	}{{10, time.Millisecond, false}, {2, time.Millisecond, true}, {2, 2 * lateWaitTime, false}} {
+		interval, waitTime time.Duration
+		isInviting         bool
+	}{
+		{horizon * 3 / 4, 0, false},
+		{horizon / 4, 0, true},
+		{horizon / 4, lateWaitTime, true},
+		{horizon / 4, 2 * lateWaitTime, false},
+	} {
 		swarms, invitationCount := newTracker(), 0
-		for walletIndex := range 250 {
-			refused := refusal{address: newRead(walletIndex, 1, 0).address, sendTime: horizon, hasSlot: true}
-			if (walletIndex+1)%test.waitingPeriod == 0 {
-				refused.waitTime = test.waitTime
-			}
-			invitationCount += swarms.observeRefusal(content.ID{}, refused, epoch.Add(time.Duration(walletIndex)*interval))
+		for walletIndex := range 100 {
+			refused := refusal{newRead(walletIndex, 1, 0).address, horizon, test.waitTime, true}
+			now := epoch.Add(time.Duration(walletIndex) * test.interval)
+			invitationCount += swarms.observeRefusal(content.ID{}, refused, now)
 		}
 		if invitationCount > 0 != test.isInviting {
 			t.Errorf("%+v: the refusals caused %d invitations", test, invitationCount)
