@@ -22,6 +22,8 @@ const (
 	joiningRequestCount = 50
 	// servingHeapSize is 4 times the runtime's minimum, and saves 5% of a serving node's CPU.
 	servingHeapSize = 16 << 20
+	// runtimeMemoryLimit keeps a node under 100 MB resident, of which its executable takes up to 31.
+	runtimeMemoryLimit = 60 << 20
 	// busyAllocation in one interval exceeds what the scrub and a new block allocate.
 	busyAllocation = 8 << 20
 	// trimAllocation since the last trim is worth the collection of another.
@@ -102,6 +104,7 @@ func (n *node) manageMemory() {
 	var policy memoryPolicy
 	var hugePages sync.Once
 	heapgoal.SetMinimum(servingHeapSize, 0)
+	heapgoal.LimitMemory(n.ctx, runtimeMemoryLimit)
 	timing.RepeatAligned(n.ctx, memoryCheckInterval, func() {
 		activity := n.measureMemoryActivity()
 		plan := policy.planCheck(activity)

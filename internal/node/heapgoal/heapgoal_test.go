@@ -1,7 +1,10 @@
 package heapgoal
 
 import (
+	"context"
+	"math"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"testing"
 )
@@ -31,4 +34,31 @@ func TestStaticPartOfHeapDoesNotDouble(t *testing.T) {
 			t.Errorf("percent is %d for %+v", percent, test)
 		}
 	}
+}
+
+// collectUntil runs collections until the memory limit satisfies isExpected.
+func collectUntil(t *testing.T, isExpected func(limit int64) bool) {
+	t.Helper()
+	const maxCollectionCount = 1000
+	for range maxCollectionCount {
+		if isExpected(debug.SetMemoryLimit(-1)) {
+			return
+		}
+		runtime.GC()
+	}
+	t.Fatalf("the memory limit is still %d", debug.SetMemoryLimit(-1))
+}
+
+func TestMemoryLimitFollowsTheLiveHeap(t *testing.T) {
+	t.Setenv("GOMEMLIMIT", "")
+	const size = 32 << 20
+	ctx, cancel := context.WithCancel(t.Context())
+	LimitMemory(ctx, size)
+	collectUntil(t, func(limit int64) bool { return limit == size })
+	live := make([]byte, 2*size)
+	collectUntil(t, func(limit int64) bool { return limit >= 2*int64(len(live)) })
+	runtime.KeepAlive(live)
+	collectUntil(t, func(limit int64) bool { return limit == size })
+	cancel()
+	collectUntil(t, func(limit int64) bool { return limit == math.MaxInt64 })
 }
