@@ -185,3 +185,38 @@ A variant with both collections had 0.25%. The periodic tasks already share one 
 | No challenge for the sign of a key | Peers of e161c7d | They always report `KeySign`, so the remaining case of `TestNegatedKeyIsReplacedByTheRealOne` is theirs. A mesh with 6 nodes of each release worked |
 
 Far peers, which need a mesh of thousands, were not tested.
+
+## Probes in a young mesh
+
+Nodes of the run with 50,160 received 2.2 probes a second under load, 3.1 after 30% went down, and 1.6 three minutes later. On 4,180 nodes it was 2.7 and 3.4. Both meshes were a few minutes old.
+A temporary patch logged each answered probe with its caller, in one run of `scenario production --nodes 260 --blocks 400 --block-size 4kB --empty-blocks 0 --fast-blocks 32 --live-block-size 20kB --native --rate 60 --duration 300s`.
+
+| Per node and second | All | Slot statuses | Gossip | Votes | Sweeps, partners and reports |
+| --- | --- | --- | --- | --- | --- |
+| The first 30 s of the load | 1.47 | 1.05 | 0.33 | | 0.05 |
+| The next 30 s | 1.20 | 0.56 | 0.50 | | 0.08 |
+| Its third minute | 0.70 | 0.30 | 0.33 | | 0.05 |
+| 15 to 45 s after the outage | 2.90 | 0.53 | 0.24 | 1.48 | 0.55 |
+| A minute later | 0.78 | 0.13 | 0.33 | 0.07 | 0.16 |
+
+The votes are one or two rounds of the 32 voters. Slot statuses grow with the table, so they were measured on one of 1,200 peers in three regions, with the prober's pace of 2 a second, a quarter of the peers without a slot, and 8 lists of one slot in each second.
+All statuses are stale when a load begins, in a young mesh or after 40 idle minutes.
+
+| Rule, cumulative | Renewals of the first referrals | Time at the full pace | In 80 minutes |
+| --- | --- | --- | --- |
+| Twice the named peers are kept fresh, and a stale one ranks 20 ms lower | 250 | 2 minutes | 626 |
+| Only the named peers | 175 | 90 s | 372 |
+| A stale one ranks after the fresh ones of its region | 177 | 90 s | 351 |
+| A stale one's jitter is fixed | 88 | 44 s | 264 |
+
+The guess had been that the ranking caused the excess. It was the queue: while it was full, each referral drew other stale peers by their random jitter, and added them. The mean round trip of the named peers stayed within 0.5 ms.
+Meshes of under 1,024 nodes keep twice the named peers fresh, because their seeds have no samples.
+
+An outage used to lower the rank of a peer without a later report by 10 ms. With only the named peers fresh, dead ones would have stayed first, so it now makes them stale. Their renewals bring the reports of their buckets, and so replace as many of the probes that referrals pay for.
+In `TestFirstReferralsAndAnOutageRenewOnlyTheNamedSlotPeers`, no list names a dead peer after at most 96 probes. Before, some did until their buckets' turn.
+Keeping the best few peers in place of sorting the slot took one selection from 38 to 9 µs in `BenchmarkLargeTable`, in one run each. It was 4% of the nodes' CPU on 20,000.
+
+**The target of 0.5 is still missed.** By calculation, a settled mesh of 50,000 with 20% hourly churn has 0.65: 0.42 of gossip, 0.11 for the joins, 0.05 for the sample of partners, 0.03 of dial-backs and 0.04 for slots and votes.
+After an outage, each of 255 buckets needs one report, which is 0.5 a second for 8 minutes at 4 referrals a second. Both buy latency: gossip the newest blocks, and reports live contacts in referrals. So neither was cut.
+
+What failed: the same attribution on 640 processes. Their join saturated 4 cores for over 3 minutes, at 0.6% of a core each, and the bridge saved no block in that time.

@@ -102,3 +102,30 @@ The added traffic was announcements to all neighbors: in one run, they and their
 The last row shows that an idle node uses about 9 MB. It was not adopted: the pages stay in the page cache, so it lowers the figure and frees nothing.
 A separate executable for nodes would save 4 to 5 MB, and would need a second one in every release and in the lab.
 The figure also depends on the kernel. A build with cgo that was mapped in huge pages had 28 MB of its executable resident, and 37 to 38 MB in all.
+
+## A busy node
+
+A node must stay under 100 MB resident. In `scenario production` the largest had 96 to 104 MB, and one of 50,160 nodes had 444.
+
+The largest volunteer of a mesh of 72 had 30 MB of the executable, 6 of the runtime, and a heap of up to 60: its slot (18), headers (4), blocks in transit (about 10), and then garbage and free spans.
+The collector's percentage was set every 5 s, and also applied to a collection that happened to meet blocks in transit.
+
+A fixed memory limit would make an entry node, or a node that receives a large record, collect without pause. `heapgoal.LimitMemory` therefore sets it after each collection: 60 MiB, or more if the live heap could not grow by a quarter.
+Any excess counts twice, so that a process that needs 130 MB or more collects at its usual pace.
+
+One run each of `scenario production --nodes 72 --blocks 200 --block-size 10kB --fast-interval 500ms --setup-time 30s --settle-time 10s --warm-up 10s --duration 50s --native`, with the heap profiler on. The second build also has other changes to serving.
+
+| | Median; largest volunteer; largest node, MB | Largest anonymous memory in samples, MB | Share of the collector in the sampled nodes' time |
+| --- | --- | --- | --- |
+| Without the limit | 81; **101**; **114** | 73 | 0.5 to 0.8% |
+| With it | 79; 90; 91 | 60 | 0.4 to 0.7% |
+
+**The node with 444 MB was probably an entry node,** and not a seed as first guessed. The run did not record its role.
+
+| One node, in one run each | Resident MB |
+| --- | --- |
+| The only seed, with a ninth of a core, and 500 new wallets a second, of which 98% failed | At most 58 |
+| The same as the only entry node | At most 65 |
+| An entry node with 4,000; 8,000 idle HTTP connections | 125; 208 |
+
+A seed's queues are bounded by count. A connection takes 20 kB in `net/http`, so the 16,384 that an entry node accepts make about 400 MB beside a slot, and wallets fell back to the entry nodes in that run. That limit stays: 12,500 tabs need it.

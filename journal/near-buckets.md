@@ -56,5 +56,5 @@ A seed's samples have about 120 near nodes for each slot, of 150 to 1,250 in its
 
 A run of 50,160 real nodes before these changes showed two things that they do not address:
 
-- Tables had 1,400 to 1,790 peers, against 1,200 here. Buckets probably stay above their capacity from the time when a starting node's neighborhood was wider. Such a bucket has no free slot for a near peer.
+- Tables had 1,400 to 1,790 peers, against 1,200 here. Buckets stayed above their capacity from the time when a starting node's neighborhood was wider. They are now [pruned](routing-table.md#former-neighbors).
 - The newest blocks' payloads are slow mainly by hash. For returning wallets, 66% met a refusal and the p99 was 1,538 ms, against 38% and 588 ms by number. A lookup by hash starts at the contacts closest to the hash, which all wallets share. That cause was not traced.

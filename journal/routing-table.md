@@ -29,3 +29,34 @@ lookup takes a logarithmic number of referrals, but 400 nodes cannot show that.
 
 The table does not change the median; the bootnode list does. With either table, the median header takes about
 93 ms with 100 bootnodes and 171 ms with 12.
+
+## Former neighbors
+
+On 50,160 nodes that joined together, tables grew to 1,400 to 1,790 peers, where 195 neighbors and 255 buckets of 4 make 1,215.
+A neighborhood takes every node, and halves whenever a half has 128. Each halving left those 128 or more peers in buckets for 4 to 64, and no rule ever removed a live peer.
+A table that is offered 50,000 nodes in random order ends with 1,770 (`TestPruningLeavesFullBucketsWithNearPeers`). The 800 at the join were tables whose lookups of buckets had not ended.
+
+Discovery now prunes such buckets every 20 s, to the peers that a joining node would select: those with its own suffix, and near ones for half of the bucket. That table then has 1,195.
+
+| Kept all the same | Reason |
+| --- | --- |
+| Partners, and peers that are banned or down | Repair watches the first. The entry of the second holds its ban, and the third leave by themselves |
+| The former half of a neighborhood that has under 160 nodes | One departure can lower the depth again, and the node would then probe those 128 anew |
+| Buckets for over 16 peers, which meshes of under about 2,000 nodes have | A table holds much of such a mesh anyway, and its seeds take no samples |
+
+Keeping the oldest peers was not chosen: all nodes would keep the same few. The gain is small, by calculation: 575 peers are 0.08 probes a second at their routine interval, and a third of each walk over the table.
+They affected 31 of the 255 buckets, so they were no main cause of missing near peers. Pruning does not return the cost of their admission.
+
+## Tiles outside the neighborhood
+
+After 20,000 empty nodes had joined, about 30 pieces had 190 to 490 copies. A node stores the 32 tiles of its state if it is among the 16 closest nodes, and it took those from its table, wherever the tile was.
+A node that has just joined knows its neighborhood and few others, so it was the closest that it knew for tiles in the other half of the ID space. The first guess, that reading the recent headers copied the tiles, was wrong.
+
+64 real nodes joined 50,000 scripted peers, of which 40% were silent, and then got a state with 32 tiles, in virtual time. One run each:
+
+| Rule | Tiles stored | Of those, outside the neighborhood | Copies per tile from 20,000 nodes |
+| --- | --- | --- | --- |
+| Among the 16 closest known peers | 28 | All but about 3 | 273 |
+| The same, and inside the neighborhood, as serving already decided it | 3 | 0 | 29, all owners |
+
+Full tables erred too: with 4 peers in each bucket, 24 nodes of the three adjacent buckets stored each new tile, by calculation. Each such copy made its holder look up and ping 256 nodes around the tile.
