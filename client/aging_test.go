@@ -146,7 +146,8 @@ func fetchAfterVolunteersLeave(t *testing.T, mesh *testmesh.Mesh, holderCount in
 	for _, volunteer := range mesh.Nodes[8:] {
 		volunteer.Stop()
 	}
-	return fetchHeader(t, reader, 2)
+	_, err := reader.Fetch(t.Context(), content.KindBody, content.ByNumber(2)) // Every node has a recent header.
+	return err
 }
 
 func TestClientReturnsToSeedsWhenItsContactsHaveLeft(t *testing.T) {

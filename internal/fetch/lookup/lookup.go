@@ -391,8 +391,8 @@ func (l *Lookup) countRoundTokens() int {
 		return minRoundTokens // Answers that do not count toward the quorum would otherwise pay for ever more.
 	case l.search.isOverloaded() && isKnown:
 		return max(min(l.answeredCount+l.busyCount, ownerCount), 1)
-	case l.busyCount+len(l.holders) == 0 && (l.round > 1 || !l.hasAnswer) && l.knowsLivePeers():
-		return max(l.answeredCount, 1) // One request detects the end of an outage.
+	case !l.hasAnswer && l.knowsLivePeers():
+		return 1 // One request detects the end of an outage.
 	default:
 		return max(l.answeredCount, minRoundTokens)
 	}
