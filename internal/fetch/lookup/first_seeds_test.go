@@ -45,6 +45,21 @@ func TestNewWalletAsksBootnodesForAHeaderOnlyIfNoSeedResolves(t *testing.T) {
 	}
 }
 
+func TestFirstPayloadAsksTheBootnodeThatTheFirstHeaderHasSkipped(t *testing.T) {
+	header, _, _ := startEightSeedLookup(content.KindHeader)
+	skipped := header.search.paths[0].candidates[0].contact
+	config := header.config
+	config.LateSeedCount, config.NeedsQuorum = 0, false
+	for index, kind := range []content.Kind{content.KindHeader, content.KindBody, content.KindBody} {
+		config.Key.Kind = kind
+		tested := New(config)
+		tested.Step(time.Now(), Timeout{})
+		if isAsked := tested.queries[0].Contact == skipped; isAsked != (index == 1) {
+			t.Errorf("fetch %d: isAsked is %t", index, isAsked)
+		}
+	}
+}
+
 func TestSeedThatShowedItsCheckpointReplacesSilentSeeds(t *testing.T) {
 	for kind, answerCount := range map[content.Kind]int{content.KindHeader: 2, content.KindItem: 2} {
 		tested, queries, askTime := startEightSeedLookup(kind)

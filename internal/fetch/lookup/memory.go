@@ -10,6 +10,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/base/timing"
 	"github.com/nuvola-mesh/nuvola/internal/fetch/retry"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
 const (
@@ -45,6 +46,9 @@ type Memory struct {
 	// resolveDelay is the time that the name server took before any peer had answered, or 0. It is about the round trip
 	// inside the client's region.
 	resolveDelay time.Duration
+	// untriedContacts has the bootnode that a first header has not asked. Its answer shows that the client can use all
+	// others, so the next payload asks it, which lasts long enough to read that answer.
+	untriedContacts []wire.Contact
 	// slotListTime is the wall-clock time at which a near peer last answered a request for its slot peers.
 	slotListTime time.Time
 	// clocks has one reading for each peer, oldest first.
@@ -99,6 +103,15 @@ func (m *Memory) HasAnswer() bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	return m.nearRoundTrip > 0
+}
+
+// swapUntriedContacts sets m.untriedContacts to contacts, and returns the previous ones.
+func (m *Memory) swapUntriedContacts(contacts []wire.Contact) (previous []wire.Contact) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous = m.untriedContacts
+	m.untriedContacts = contacts
+	return previous
 }
 
 // GetHedgeDelay returns how long a wave may stay unanswered before the next is sent.

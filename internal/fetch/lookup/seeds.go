@@ -69,6 +69,7 @@ func (l *Lookup) planBootstrapWave(seeds []wire.Contact) []wire.Contact {
 		width := min(max(QuorumSize+spareSeedCount+1-seedCount, 1), QuorumSize)
 		if seedCount > QuorumSize+spareSeedCount && l.startsFromSeeds() && !l.needsTransfer() {
 			width = 0 // The result waits for a quorum of the seeds, which one earlier answer would seldom complete.
+			l.config.Memory.swapUntriedContacts(slices.Clone(seeds[:min(len(seeds), 1)]))
 		}
 		l.search.setFirstWidth(width)
 		return seeds
@@ -77,6 +78,9 @@ func (l *Lookup) planBootstrapWave(seeds []wire.Contact) []wire.Contact {
 		return seeds
 	}
 	candidates := l.config.Memory.takeNearCandidates(l.config.ReadWallClock())
+	if l.needsTransfer() {
+		candidates = append(candidates, l.config.Memory.swapUntriedContacts(nil)...)
+	}
 	l.search.setFirstWidth(l.search.widths[0] + len(candidates))
 	return slices.Concat(candidates, seeds)
 }
