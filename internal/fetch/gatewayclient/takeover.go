@@ -11,12 +11,12 @@ const (
 	minTakeoverGain = 100 * time.Millisecond
 )
 
-// isSlowerThan reports whether a is a response of a far entry node in TCP's slow start, which session would finish sooner.
+// isSlowerThan reports whether session would finish sooner than a far entry node, which has most of TCP's slow start ahead.
 func (a *attempt) isSlowerThan(session *Peer, now time.Time) bool {
 	// The answer to the peer's first probe may be queued behind the payload.
 	roundTrip := cmp.Or(a.peer.roundTrip, a.firstByteAt.Sub(a.startedAt)/newConnectionRoundTrips)
 	isNearer := session.isLive(now) && session.roundTrip > 0 && session.roundTrip+minTakeoverGain <= roundTrip
-	isInSlowStart := a.size >= slowStartFactor*max(a.receivedSize, flightSize)
+	isInSlowStart := !a.isStreaming() || a.size >= slowStartFactor*max(a.receivedSize, flightSize)
 	return !a.peer.isSession && session.isSession && isNearer && isInSlowStart
 }
 

@@ -29,56 +29,54 @@ func (s *sessionSet) openEarlySession() {
 	if slices.ContainsFunc(peers, func(peer *gatewayclient.Peer) bool { return s.pool.GetStatus(peer).IsConnected }) {
 		return
 	}
-	referrer, listed := s.fetchFirstList(peers[:min(len(peers), sessionCount)])
-	if len(listed) == 0 {
-		return
-	}
-	toReferrer := cmp.Or(s.pool.GetStatus(referrer).RoundTrip, time.Since(startTime)/newConnectionRoundTrips)
-	getDistance := func(node referredNode) time.Duration {
-		return (toReferrer - time.Duration(node.RoundTripMs)*time.Millisecond).Abs()
-	}
-	nearest := slices.MinFunc(listed, func(a, b referredNode) int { return cmp.Compare(getDistance(a), getDistance(b)) })
-	if !s.reserveEarlySession(referrer, nearest) {
-		return
-	}
-	s.dialReferral(referrer, &nearest, maxNearHandshakeTime)
-	defer s.openMissing()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.openingCount--
-}
-
-// fetchFirstList returns the first of referrers to answer, and its list. That is empty if all of them fail.
-func (s *sessionSet) fetchFirstList(referrers []*gatewayclient.Peer) (*gatewayclient.Peer, []referredNode) {
 	type answer struct {
 		referrer *gatewayclient.Peer
-		listed   []referredNode
-		err      error
+		nearest  *referredNode
 	}
+	referrers := peers[:min(len(peers), sessionCount)]
 	answers := make(chan answer, len(referrers))
 	for _, referrer := range referrers {
-		s.tasks.Go(func() {
-			listed, err := s.fetchReferrals(referrer)
-			answers <- answer{referrer, listed, err}
-		})
+		s.tasks.Go(func() { answers <- answer{referrer, s.findNodeAtOwnDistance(referrer, startTime)} })
 	}
 	for range referrers {
-		if first := <-answers; first.err == nil {
-			return first.referrer, first.listed
+		if first := <-answers; first.nearest != nil {
+			s.dialEarlySession(first.referrer, first.nearest)
+			return
 		}
 	}
-	return nil, nil
 }
 
-// reserveEarlySession returns false if the first fetch has ended meanwhile.
-func (s *sessionSet) reserveEarlySession(referrer *gatewayclient.Peer, node referredNode) bool {
+// findNodeAtOwnDistance returns nil if referrer, whose handshakes began at startTime, lists none.
+func (s *sessionSet) findNodeAtOwnDistance(referrer *gatewayclient.Peer, startTime time.Time) *referredNode {
+	listed, err := s.fetchReferrals(referrer)
+	if err != nil || len(listed) == 0 {
+		return nil
+	}
+	toReferrer := cmp.Or(s.pool.GetStatus(referrer).RoundTrip, time.Since(startTime)/newConnectionRoundTrips)
+	getError := func(node referredNode) time.Duration {
+		return (toReferrer - toReferrer/handshakeErrorDivisor - time.Duration(node.RoundTripMs)*time.Millisecond).Abs()
+	}
+	nearest := slices.MinFunc(listed, func(a, b referredNode) int { return cmp.Compare(getError(a), getError(b)) })
+	if getError(nearest) > gatewayclient.FarMargin {
+		return nil
+	}
+	return &nearest
+}
+
+// dialEarlySession does nothing if the first fetch has ended meanwhile.
+func (s *sessionSet) dialEarlySession(referrer *gatewayclient.Peer, node *referredNode) {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	if s.isDiscoveryAllowed {
-		return false
+		s.mutex.Unlock()
+		return
 	}
 	s.nextDiscoveryTimes[referrer] = time.Now().Add(discoveryInterval)
 	s.sessions[node.Address] = nil
 	s.openingCount++
-	return true
+	s.mutex.Unlock()
+	s.dialReferral(referrer, node, maxNearHandshakeTime)
+	s.mutex.Lock()
+	s.openingCount--
+	s.mutex.Unlock()
+	s.openMissing()
 }

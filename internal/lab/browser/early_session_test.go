@@ -40,6 +40,7 @@ func TestFirstFetchOpensANearSessionOnlyIfEntryNodesAreFar(t *testing.T) {
 	}{
 		{"far entry node", "wifi", 230 * time.Millisecond, 1, 2},
 		{"near entry node", "wifi", 40 * time.Millisecond, 0, 1},
+		{"overloaded entry node", "wifi", 400 * time.Millisecond, 0, 1},
 		{"weak link", "weak", 230 * time.Millisecond, 1, 1},
 	} {
 		testmesh.RunSubtest(t, test.name, func(t *testing.T, mesh *testmesh.Mesh) {

@@ -156,6 +156,7 @@ test('a near session takes over a response of a far entry node that has most of 
   const listTakeover = (entryMs: number, receivedSize: number, replySize: number): string[] => new Script({ entry: entryMs })
     .advanceTo(entryMs).startResponse('entry', receivedSize, replySize).openSession('near', 45).log.slice(2);
   assert.deepEqual(listTakeover(230, 12_000, 500_000), ['230 canceled entry', '230 ask near or its holders']);
+  assert.equal(new Script({ entry: 230 }).advanceTo(100).openSession('near', 45).log.at(-1), '100 ask near or its holders');
   assert.deepEqual(listTakeover(110, 12_000, 500_000), []);
   assert.deepEqual(listTakeover(230, 12_000, 60_000), []);
   assert.deepEqual(listTakeover(230, 200_000, 500_000), []);

@@ -136,8 +136,9 @@ test('a first fetch of a block that is not yet available opens sessions for the 
 });
 
 test('a first fetch whose entry nodes are far opens one session at their distance, and closes it after a slow handshake', async (t) => {
-  const listed = [10, 150, 900].map((distanceMs) =>
-    ({ address: `127.0.0.1:${1000 + distanceMs}`, certificate_hashes: [BLOCK.hash], round_trip_ms: distanceMs }));
+  // The list arrives after 400 ms or more, which are three round trips. The first node is next to the entry node.
+  const listed = [10, 130, 210, 290, 370, 450].map((distanceMs) =>
+    ({ address: `127.0.0.1:${distanceMs === 10 ? 1010 : 1150}`, certificate_hashes: [BLOCK.hash], round_trip_ms: distanceMs }));
   const mesh = new Mesh(t);
   mesh.vectorNames.set(1150, 'block by number');
   for (const [handshakeMs, expectedPorts] of [[0, [1150]], [400, []]] as const) {

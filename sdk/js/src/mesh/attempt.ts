@@ -100,14 +100,14 @@ export class Attempt {
     return this.peer.roundTripMs === undefined && !this.peer.isLive(this.startTime);
   }
 
-  /** Reports whether this is a response of a far entry node in TCP's slow start, which `session` would finish sooner. */
+  /** Reports whether `session` would finish sooner than a far entry node, which has most of TCP's slow start ahead. */
   isSlowerThan(session: Peer, now: number): boolean {
     const { peer, startTime, firstByteTime = startTime } = this;
     // The answer to the peer's first probe may be queued behind the payload.
     const roundTripMs = peer.roundTripMs ?? (firstByteTime - startTime) / NEW_CONNECTION_ROUND_TRIPS;
     const isNearer = session.isLive(now) && (session.roundTripMs ?? Infinity) + MIN_TAKEOVER_GAIN_MS <= roundTripMs;
     const isInSlowStart = this.#size < Infinity && this.#size >= SLOW_START_FACTOR * Math.max(this.receivedSize, FLIGHT_SIZE);
-    return isEntry(peer) && !isEntry(session) && isNearer && isInSlowStart;
+    return isEntry(peer) && !isEntry(session) && isNearer && (this.firstByteTime === undefined || isInSlowStart);
   }
 
   /** Returns the time without bytes that neither the peer's fetch nor verification explains. */

@@ -4,7 +4,7 @@
 /** Referrals whose estimated distances differ by less than this share the sessions. */
 const DISTANCE_JITTER_MS = 20;
 /** A round trip that is estimated from a new connection is too long by up to this share. */
-const HANDSHAKE_ERROR_SHARE = 0.1;
+export const HANDSHAKE_ERROR_SHARE = 0.1;
 /** A cellular link reaches a near node within this time. If the shortest round trip is longer, no known peer may be near. */
 export const MAX_NEAR_ROUND_TRIP_MS = 100;
 /** A path across the world. The rest of a longer round trip is the access link. */

@@ -211,9 +211,10 @@ export class QueryState {
 
   /** Cancels the only request if the next candidate is a much nearer session, which then sends the remaining segments. */
   #leaveFarEntry(now: number): void {
+    if (this.#hasLeftFarEntry || this.#isLongPoll || this.attempts.size > 1) return;
     const [attempt] = this.attempts.values();
     const [next] = this.#listCandidates(now);
-    if (this.#hasLeftFarEntry || this.attempts.size > 1 || !next || !attempt?.isSlowerThan(next, now)) return;
+    if (!next || !attempt?.isSlowerThan(next, now)) return;
     this.#hasLeftFarEntry = true;
     this.#allowance.freeCount++;
     this.#cancelAttempt(now, attempt);

@@ -1,6 +1,6 @@
 import { HANDSHAKE_PENALTY_MS } from './dialer.js';
 import { decodeReferrals, encodeReferral, fetchReferrals, type Referral } from './directory.js';
-import { MAX_NEAR_ROUND_TRIP_MS, rankReferrals } from './nearness.js';
+import { HANDSHAKE_ERROR_SHARE, MAX_NEAR_ROUND_TRIP_MS, rankReferrals } from './nearness.js';
 import { NEW_CONNECTION_ROUND_TRIPS, Peer } from './peer.js';
 import { FAR_MARGIN_MS } from './peer-table.js';
 import type { Pool } from './pool.js';
@@ -113,18 +113,25 @@ export class SessionSet {
     await waitForDelay(EARLY_DISCOVERY_DELAY_MS, this.pool.lifetime.signal);
     const peers = this.pool.rankAll();
     if (this.pool.transport !== 'auto' || peers.some(({ lastReceiveTime }) => lastReceiveTime > -Infinity)) return;
-    const { referrer, listed } = await Promise.any(
-      peers.slice(0, SESSION_COUNT).map(async (referrer) => ({ referrer, listed: await this.#fetchList(referrer) })));
-    // The list can precede the answer to the referrer's probe.
-    const referrerMs = referrer.roundTripMs ?? (performance.now() - startTime) / NEW_CONNECTION_ROUND_TRIPS;
-    const getDistanceMs = ({ roundTripMs }: Referral): number => Math.abs(referrerMs - roundTripMs);
-    const [nearest] = listed.sort((a, b) => getDistanceMs(a) - getDistanceMs(b));
-    if (!nearest || !this.#isAvailable(nearest) || this.#isDiscoveryAllowed) return;
+    const [nearest, referrer] = await Promise.any(
+      peers.slice(0, SESSION_COUNT).map(async (peer) => [await this.#findNodeAtOwnDistance(peer, startTime), peer] as const));
+    if (!this.#isAvailable(nearest) || this.#isDiscoveryAllowed) return;
     referrer.nextDiscoveryTime = performance.now() + DISCOVERY_INTERVAL_MS;
     this.pool.openingSessionCount++;
     await this.#dialReferral(nearest, referrer, MAX_NEAR_HANDSHAKE_MS);
     this.pool.openingSessionCount--;
     this.#maintainSessions();
+  }
+
+  /** Throws if `referrer`, whose handshakes began at `startTime`, lists none. An overload can exceed every distance. */
+  async #findNodeAtOwnDistance(referrer: Peer, startTime: number): Promise<Referral> {
+    const listed = await this.#fetchList(referrer);
+    // The list can precede the answer to the referrer's probe.
+    const referrerMs = referrer.roundTripMs ?? (performance.now() - startTime) / NEW_CONNECTION_ROUND_TRIPS;
+    const getErrorMs = ({ roundTripMs }: Referral): number => Math.abs((1 - HANDSHAKE_ERROR_SHARE) * referrerMs - roundTripMs);
+    const [nearest] = listed.sort((a, b) => getErrorMs(a) - getErrorMs(b));
+    if (nearest && getErrorMs(nearest) <= FAR_MARGIN_MS) return nearest;
+    throw new Error('no listed node is near');
   }
 
   #fetchList({ connection }: Peer): Promise<Referral[]> {
