@@ -53,7 +53,7 @@ func (r *Repairer) dispatchOffers(ctx context.Context, current *pass, offering [
 			advanceDeadline(&current.nextTime, current.now) // An overload can make a node take its peers for lost.
 			return
 		}
-		if r.offerCount.Load() >= r.offerLimit {
+		if r.offerCount.Load() >= r.offerLimit || isPaced && !r.admitPacedOffer(current) {
 			return
 		}
 		r.offerCount.Add(1)

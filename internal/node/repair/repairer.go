@@ -113,6 +113,8 @@ type Repairer struct {
 	nextPassTime  time.Time
 	// inquiryTime is when admitInquiry last admitted a paced inquiry.
 	inquiryTime time.Time
+	// pacedOfferTime is when admitPacedOffer last admitted a task.
+	pacedOfferTime time.Time
 	// offerLimit is the number of concurrent offers that the uplink sustains.
 	offerLimit int32
 	// slowFailureCount offers have failed slowly since the latest complete transfer.

@@ -129,10 +129,11 @@ func (s *shedder) observeRead(host netip.AddrPort, isRefused bool, now time.Time
 	s.refusedReads.addSample(sample, now)
 }
 
-func (s *shedder) isShortOfCPU(now time.Time) bool {
+// exceedsDelay ignores the uplink.
+func (s *shedder) exceedsDelay(limit time.Duration, now time.Time) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.delays.getValue(delayPriorCount, now) > entryDelay.Seconds()
+	return s.delays.getValue(delayPriorCount, now) > limit.Seconds()
 }
 
 // isShedding reports whether the node has recently refused an initial request.
@@ -190,7 +191,10 @@ func (e *Endpoint) ObserveRead(reader netip.AddrPort, isRefused bool) {
 }
 
 // IsShortOfCPU reports whether recent requests have taken over 50 ms inside this host, on average.
-func (e *Endpoint) IsShortOfCPU() bool { return e.shedder.isShortOfCPU(time.Now()) }
+func (e *Endpoint) IsShortOfCPU() bool { return e.shedder.exceedsDelay(entryDelay, time.Now()) }
+
+// IsAboveTargetDelay is like IsShortOfCPU for 25 ms, from which a node that sheds admits fewer initial requests.
+func (e *Endpoint) IsAboveTargetDelay() bool { return e.shedder.exceedsDelay(targetDelay, time.Now()) }
 
 // GetAdmissionInterval returns the mean time between the initial requests that the node admits at any demand. It is
 // 16 ms without an overload, and 1 s when requests wait for 100 ms.
