@@ -15,8 +15,8 @@ import (
 // only poll until an owner has the block.
 
 const (
-	// Each owner starts announceCount fills. 17 owners thus start about 25, although some nodes are slow or down.
-	announceCount = 4
+	// Each owner starts announceCount fills. 17 owners thus start about 50, although some nodes are slow or down.
+	announceCount = 8
 	// Anybody can announce a block, so a fill takes only maxAnnouncementCount sources from announcements.
 	maxAnnouncementCount = 4
 )

@@ -14,9 +14,9 @@ const (
 	roundInterval = time.Second
 	// A round that verifies under minRoundSize bytes, a tenth of a 20 Mbit/s uplink, asks watchCount further peers.
 	minRoundSize = 250_000
-	watchCount   = 5
-	// nearWatchCount of them are near if possible, because each hop takes 3 round trips. The others connect the regions.
-	nearWatchCount = 3
+	watchCount   = 6
+	// nearWatchCount of them are near if possible, because each hop takes 3 round trips. The other connects the regions.
+	nearWatchCount = 5
 	// In each round, rootCount of the slot's nodes turn to the owners on average, if all are that slow.
 	// The owners' load therefore does not depend on the size of the slot, however late the block is.
 	rootCount = 2

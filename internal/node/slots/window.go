@@ -67,6 +67,8 @@ type window struct {
 	// The blocks from firstSpreadingNumber on, of any slot, are on their way into their slots until spreadEnd.
 	firstSpreadingNumber uint64
 	spreadEnd            time.Time
+	// checkpoint is that of the latest state, or nil.
+	checkpoint *commitment.Checkpoint
 }
 
 // applyState returns the blocks that have left the window, or that a reorganization has replaced.
@@ -74,10 +76,7 @@ type window struct {
 func (w *window) applyState(state *commitment.State, isOwned func(content.ID) bool, now time.Time) (removed []*block) {
 	checkpoint := state.Checkpoint()
 	isImport := checkpoint.BlockCount() > max(w.blockCount, w.firstNumber)+wire.SlotDepth
-	if knownCount := max(w.blockCount, w.firstNumber); checkpoint.BlockCount() > knownCount {
-		w.firstSpreadingNumber = max(knownCount, checkpoint.BlockCount()-min(checkpoint.BlockCount(), wire.SlotCount))
-		w.spreadEnd = now.Add(spreadTime)
-	}
+	w.observeCheckpoint(checkpoint, now)
 	w.committedCount = checkpoint.CommittedCount()
 	w.blockCount = checkpoint.BlockCount()
 	removed = w.blocks
@@ -102,6 +101,19 @@ func (w *window) applyState(state *commitment.State, isOwned func(content.ID) bo
 		w.blocks = append(w.blocks, added)
 	}
 	return removed
+}
+
+// observeCheckpoint notes the blocks that checkpoint adds, or that a reorganization has replaced.
+func (w *window) observeCheckpoint(checkpoint *commitment.Checkpoint, now time.Time) {
+	knownCount := max(w.blockCount, w.firstNumber)
+	if w.checkpoint != nil && len(w.checkpoint.Unconfirmed) > 0 {
+		knownCount = checkpoint.CountSharedBlocks(w.checkpoint)
+	}
+	w.checkpoint = checkpoint
+	if blockCount := checkpoint.BlockCount(); blockCount > knownCount {
+		w.firstSpreadingNumber = max(knownCount, blockCount-min(blockCount, wire.SlotCount))
+		w.spreadEnd = now.Add(spreadTime)
+	}
 }
 
 // findBlock returns nil if the window lacks the block id.

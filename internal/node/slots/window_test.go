@@ -9,6 +9,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/node/cache"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/storage/record"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 // testWindow is the window of slot 3, on a ledger that grows.
@@ -90,5 +91,31 @@ func TestImportIsFetchedOnlyAfterItsLastCheckpoint(t *testing.T) {
 	w.now = w.now.Add(importDelay / 2)
 	if fillCount := w.runFills(1); fillCount < wire.SlotDepth/wire.SlotCount {
 		t.Errorf("%d fills followed the import, expected the whole window", fillCount)
+	}
+}
+
+func TestAddedAndReplacedBlocksSpread(t *testing.T) {
+	w := newTestWindow(t, 0)
+	hashes := commitmenttest.GenerateHashes(1, 10)
+	for _, test := range []struct {
+		name        string
+		unconfirmed []ledger.Hash
+		// firstNumber is 0 if no block spreads.
+		firstNumber uint64
+	}{
+		{"start", []ledger.Hash{{1}, {2}}, 0},
+		{"same blocks", []ledger.Hash{{1}, {2}}, 0},
+		{"new block", []ledger.Hash{{1}, {2}, {3}}, 12},
+		{"reorganization", []ledger.Hash{{1}, {4}, {5}, {6}}, 11},
+	} {
+		w.applyState(w.signers.BuildState(t, nil, hashes, test.unconfirmed...), func(content.ID) bool { return false }, w.now)
+		var firstNumber uint64
+		if w.now.Before(w.spreadEnd) {
+			firstNumber = w.firstSpreadingNumber
+		}
+		if firstNumber != test.firstNumber {
+			t.Errorf("%s: blocks spread from number %d, expected %d", test.name, firstNumber, test.firstNumber)
+		}
+		w.now = w.now.Add(spreadTime)
 	}
 }
