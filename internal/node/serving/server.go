@@ -160,7 +160,7 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 	reply.Availability, reply.Layout = wire.AvailabilityHeld, found.entry.BuildLayout(request.Kind)
 	size, referralCount := reply.Layout.GetSize(), min(int(request.ReferralCount), alternativeCount)
 	if (size > transport.FragmentSize || reply.Layout.MissingParts != nil) && !s.admitRead(reply, from, request, found) {
-		*reply = s.buildBusyReply(found, from, request, reply)
+		*reply = s.buildBusyReply(found, request, reply)
 		return
 	}
 	if request.ReferralCount == wire.ShortReplyReferralCount {
@@ -197,7 +197,8 @@ func (s *Server) announcePayload(reply *wire.GetReply, from requester, request *
 // admitRead sets the backlog of reply, and reports whether to offer the payload of its layout.
 func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.Get, found resolution) bool {
 	size := reply.Layout.GetSize()
-	isStored := s.archive.CanServe(found.id) || s.recent.Slots.FindEntry(found.id) != nil
+	isInSlot := s.recent.Slots.FindEntry(found.id) != nil
+	isStored := isInSlot || s.archive.CanServe(found.id)
 	requested := read{
 		readKey: readKey{from.address, found.id, request.Kind}, isValidated: from.isValidated, entry: found.entry, cacheKey: request.CacheKey,
 		sendTime: s.uplink.ComputeSendTime(size), share: 1,
@@ -212,7 +213,16 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 	case !isStored && !s.uplink.HasSpareCapacity():
 		requested.queueTime += horizon // Bootnodes see every hot key first, and would otherwise serve them all.
 	}
+	// Reads that coincide in an idle slot are faster with one more holder. They still count as demand for caches.
+	demandBacklog := requested.maxBacklog
+	isWalletRead := request.Purpose == wire.PurposeInteractive
+	if isWalletRead && isInSlot && !found.entry.IsPartial() && s.uplink.HasSpareCapacity() && !s.tracker.hasInvited(found.id, time.Now()) {
+		requested.maxBacklog += wire.BusyBacklog
+	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())
+	if isWalletRead && backlog > demandBacklog && !found.entry.IsTile {
+		s.inviteCaches(found, from, request, requested.sendTime)
+	}
 	s.countRead(request, found, requested, isAdmitted)
 	reply.UplinkRate = s.uplink.GetPayloadRate()
 	reply.BacklogMilliseconds = uint16(min(backlog, wire.MaxBacklog).Milliseconds())

@@ -87,11 +87,8 @@ func (s *Server) selectAlternatives(found resolution, count int) []wire.Contact 
 
 // buildBusyReply sends a requester to other holders. An envelope would be 80% of the
 // reply, and displace the transfers that end the overload.
-func (s *Server) buildBusyReply(found resolution, from requester, request *wire.Get, offer *wire.GetReply) wire.GetReply {
+func (s *Server) buildBusyReply(found resolution, request *wire.Get, offer *wire.GetReply) wire.GetReply {
 	reply := wire.GetReply{Availability: wire.AvailabilityBusy, BacklogMilliseconds: offer.BacklogMilliseconds}
-	if request.Purpose == wire.PurposeInteractive && !found.entry.IsTile {
-		s.inviteCaches(found, from, request, s.uplink.ComputeSendTime(offer.Layout.GetSize()))
-	}
 	if request.Purpose == wire.PurposeInteractive && s.tracker.isHot(found.id, time.Now()) {
 		reply.BacklogMilliseconds = uint16(wire.MaxBacklog.Milliseconds()) // Other wallets will take the capacity that becomes free.
 	}
@@ -102,7 +99,7 @@ func (s *Server) buildBusyReply(found resolution, from requester, request *wire.
 	return reply
 }
 
-// inviteCaches counts the refusal of a wallet's request, and invites the caches that the block of found lacks.
+// inviteCaches counts a wallet's request that exceeds the usual backlog, and invites the caches that the block of found lacks.
 func (s *Server) inviteCaches(found resolution, from requester, request *wire.Get, sendTime time.Duration) {
 	refused := refusal{
 		address: from.address, sendTime: sendTime, waitTime: request.GetWaitTime(),

@@ -132,3 +132,11 @@ func (t *tracker) isHot(id content.ID, now time.Time) bool {
 	swarm, exists := t.swarms.Get(id)
 	return exists && len(swarm.wallets) >= hotWalletCount && now.Sub(swarm.endTime) <= hotTimeout
 }
+
+// hasInvited reports whether a crowd for the block id lasts, and has earned invitations.
+func (t *tracker) hasInvited(id content.ID, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	swarm, exists := t.swarms.Get(id)
+	return exists && swarm.invitationCount > 0 && now.Sub(swarm.endTime) <= hotTimeout
+}

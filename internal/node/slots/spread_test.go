@@ -72,3 +72,31 @@ func TestRefusalsInviteNoCacheWhileSlotFills(t *testing.T) {
 		testmesh.RequireEqual(t, "presence of invitations 5 s later", countInvitations() > 0, true)
 	})
 }
+
+func TestIdleSlotNodeAdmitsMoreCoincidingReadsThanOwner(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		block, hash := newRecord(t, 0, 500_000)
+		m := startSlot(t, mesh, 1, block.ID().Position(), spreadBehavior(honest, 0))
+		m.announceState(hash)
+		m.storeAtOwners(block)
+		time.Sleep(time.Minute)
+		countOffers := func(holder *member) (offerCount int) {
+			replies := make(chan []byte, 5)
+			for range cap(replies) {
+				wallet, request := mesh.StartPeer(testmesh.Script{}).Endpoint, &wire.Get{Kind: content.KindBody, Hash: &hash}
+				_, err := wallet.StartMessage(holder.Contact, request, 3000, func(data []byte) { replies <- data })
+				testmesh.RequireNoError(t, err)
+			}
+			for range cap(replies) {
+				var reply wire.GetReply
+				testmesh.RequireNoError(t, wire.Decode(<-replies, &reply))
+				if reply.Availability == wire.AvailabilityHeld {
+					offerCount++
+				}
+			}
+			return offerCount
+		}
+		testmesh.RequireEqual(t, "offers of an owner", countOffers(m.owners[0]), 2)
+		testmesh.RequireEqual(t, "offers of a slot node", countOffers(m.members[0]), 3)
+	})
+}
