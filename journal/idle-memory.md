@@ -118,7 +118,7 @@ One run each of `scenario production --nodes 72 --blocks 200 --block-size 10kB -
 | | Median; largest volunteer; largest node, MB | Largest anonymous memory in samples, MB | Share of the collector in the sampled nodes' time |
 | --- | --- | --- | --- |
 | Without the limit | 81; **101**; **114** | 73 | 0.5 to 0.8% |
-| With it | 79; 90; 91 | 60 | 0.4 to 0.7% |
+| With it | 79; 90; 91 | 59 | 0.4 to 0.7% |
 
 **The node with 444 MB was probably an entry node,** and not a seed as first guessed. The run did not record its role.
 
