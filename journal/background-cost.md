@@ -208,12 +208,15 @@ All statuses are stale when a load begins, in a young mesh or after 40 idle minu
 | Only the named peers | 175 | 90 s | 372 |
 | A stale one ranks after the fresh ones of its region | 177 | 90 s | 351 |
 | A stale one's jitter is fixed | 88 | 44 s | 264 |
+| A referral renews one peer of a slot | 82 | 40 s | 246 |
 
 The guess had been that the ranking caused the excess. It was the queue: while it was full, each referral drew other stale peers by their random jitter, and added them. The mean round trip of the named peers stayed within 0.5 ms.
 Meshes of under 1,024 nodes keep twice the named peers fresh, because their seeds have no samples.
 
 An outage used to lower the rank of a peer without a later report by 10 ms. With only the named peers fresh, dead ones would have stayed first, so it now makes them stale. Their renewals bring the reports of their buckets, and so replace as many of the probes that referrals pay for.
 In `TestFirstReferralsAndAnOutageRenewOnlyTheNamedSlotPeers`, no list names a dead peer after at most 96 probes. Before, some did until their buckets' turn.
+On 4,180 nodes, one run with the first three rules had 1.7 probes a second before the fault in place of 2.7, and tables of 501 in place of 756, but 3.6 after it in place of 3.4.
+A slot has one or two buckets there, so its first report made the other queued renewals needless. That is the reason for the last rule. In the 20 s from 10 s after that fault, sending probes took 11% of the nodes' CPU, answering them 4%, and repair's passes 3%.
 Keeping the best few peers in place of sorting the slot took one selection from 38 to 9 µs in `BenchmarkLargeTable`, in one run each. It was 4% of the nodes' CPU on 20,000.
 
 **The target of 0.5 is still missed.** By calculation, a settled mesh of 50,000 with 20% hourly churn has 0.65: 0.42 of gossip, 0.11 for the joins, 0.05 for the sample of partners, 0.03 of dial-backs and 0.04 for slots and votes.

@@ -95,3 +95,23 @@ func TestFirstReferralsAndAnOutageRenewOnlyTheNamedSlotPeers(t *testing.T) {
 			len(named), renewalCount, namedCount)
 	}
 }
+
+func TestOneReportRenewsTheSlotPeersOfItsBucket(t *testing.T) {
+	table, now := growTable(4000), startTime.Add(10*time.Second)
+	table.reports.outageTime = startTime.Add(time.Second)
+	for _, peer := range table.peers {
+		peer.Status = wire.Status{
+			KeepsHeaders: true, SlotStart: 1,
+			Reachability: wire.ReachabilityConfirmed, Density: wire.Density{Depth: wire.SlotBits},
+		}
+	}
+	slot := wire.GetNodeSlot(^table.self)
+	_, stale := table.SelectSlotPeers(slot, math.MaxUint64, wire.MaxPeersPerSlot, now)
+	if len(stale) != 1 {
+		t.Fatalf("the first referral renews %d peers, expected 1", len(stale))
+	}
+	table.applyFailureReport(stale[0], nil, true, now)
+	if _, stale = table.SelectSlotPeers(slot, math.MaxUint64, wire.MaxPeersPerSlot, now); len(stale) > 0 {
+		t.Errorf("the next referral renews %d peers, expected none", len(stale))
+	}
+}

@@ -98,12 +98,13 @@ func (r *peerRanking) addPeer(peer *Peer, rank time.Duration) {
 	}
 }
 
-// rankSlotPeers returns the best holderCount holders of slot from firstNumber on, and up to staleCount stale peers
-// that rank among them. An outage makes each peer stale until it answers, or a report omits it.
+// rankSlotPeers returns the best holderCount holders of slot from firstNumber on, and the best stale peer if it ranks
+// among them. An outage makes each peer stale until it answers, or a report omits it. One answer can thus
+// renew a whole bucket, which is why the other stale peers wait for a later call.
 func (t *Table) rankSlotPeers(
-	slot int, firstNumber uint64, holderCount, staleCount int, now time.Time,
+	slot int, firstNumber uint64, holderCount int, now time.Time,
 ) (holders []*Peer, stale []wire.Contact) {
-	holderRanking, staleRanking := newPeerRanking(holderCount), newPeerRanking(staleCount)
+	holderRanking, staleRanking := newPeerRanking(holderCount), newPeerRanking(1)
 	isOutageSettled := now.After(t.reports.outageTime)
 	for _, peer := range t.getSlotPeers(slot) {
 		rank := cmp.Or(peer.minRoundTrip.value, time.Hour)
@@ -125,10 +126,8 @@ func (t *Table) rankSlotPeers(
 			holderRanking.addPeer(peer, rank)
 		}
 	}
-	for index, peer := range staleRanking.peers {
-		if !holderRanking.excludesRank(staleRanking.ranks[index]) {
-			stale = append(stale, peer.Contact)
-		}
+	if len(staleRanking.peers) > 0 && !holderRanking.excludesRank(staleRanking.ranks[0]) {
+		stale = []wire.Contact{staleRanking.peers[0].Contact}
 	}
 	return holderRanking.peers, stale
 }
@@ -145,7 +144,7 @@ func (t *Table) SelectSlotPeers(
 	if t.depth < minSamplingDepth {
 		freshCount *= freshPeerFactor
 	}
-	holders, stale := t.rankSlotPeers(slot, firstNumber, freshCount, count, now)
+	holders, stale := t.rankSlotPeers(slot, firstNumber, freshCount, now)
 	holders = holders[:min(len(holders), count)]
 	for _, peer := range t.mixSlotSamples(holders, slot, firstNumber, count, now) {
 		roundTrip := min(cmp.Or(peer.minRoundTrip.value, time.Hour)/wire.RoundTripUnit, math.MaxUint8)
