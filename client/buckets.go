@@ -9,6 +9,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
@@ -26,6 +27,8 @@ const (
 	cachedBucketCount = 8 * index.RecentBlockCount
 	// maxConcurrentIndexReads covers every slot at once, twice.
 	maxConcurrentIndexReads = 2 * wire.SlotCount
+	// farPeerTimeout covers a round trip to another continent, behind the other replies of a query.
+	farPeerTimeout = 400 * time.Millisecond
 	// newBlockRetryDelay is about the time from a checkpoint until its last block and that block's root have arrived.
 	newBlockRetryDelay = 500 * time.Millisecond
 	// slotFillDelay after its head, a large block has usually reached its slot. An earlier request is passed from node
@@ -163,7 +166,19 @@ type stride struct {
 	count  int
 }
 
-// planStrides groups the missing blocks by holder, newest first. Each block before slotStart has holders of its own.
+// skipBlocks returns s without its newest count blocks.
+func (s stride) skipBlocks(count int) stride {
+	return stride{s.newest - uint64(count)*commitment.RunStride, s.count - count}
+}
+
+// splitInHalves gives newer the odd block.
+func (s stride) splitInHalves() (newer, older stride) {
+	newer = stride{s.newest, (s.count + 1) / 2}
+	return newer, s.skipBlocks(newer.count)
+}
+
+// planStrides groups the missing blocks by holder, newest first. The nodes of a slot still have the runs of the
+// blocks before slotStart, but only a newer block leads to them.
 func (r *bucketReader) planStrides(slotStart uint64) (strides []stride) {
 	// openStrides has 1 plus the index of the stride that the next missing block of each slot extends, or 0.
 	var openStrides [commitment.RunStride]int
@@ -173,7 +188,7 @@ func (r *bucketReader) planStrides(slotStart uint64) (strides []stride) {
 		switch {
 		case !r.isMissing(number):
 			*open = 0
-		case *open > 0 && number >= slotStart:
+		case *open > 0 && strides[*open-1].newest >= slotStart:
 			strides[*open-1].count++
 		default:
 			strides = append(strides, stride{number, 1})
@@ -188,60 +203,74 @@ func (r *bucketReader) fetchMissing(ctx context.Context) error {
 	if r.inspect == nil {
 		ctx = groupContext
 	}
-	group.SetLimit(maxConcurrentIndexReads)
-	for _, missing := range r.planStrides(r.client.getSlotStart()) {
+	turns := semaphore.NewWeighted(maxConcurrentIndexReads)
+	var startRead func(stride, ledger.Hash)
+	startRead = func(missing stride, hash ledger.Hash) {
+		// After a failure, further reads would each take another timeout.
+		turnErr := turns.Acquire(groupContext, 1)
 		group.Go(func() error {
-			// After a failure, further reads would each take another timeout.
-			if err := groupContext.Err(); err != nil {
-				return fmt.Errorf("%w: %w", ErrUnavailable, err)
+			if turnErr != nil {
+				return fmt.Errorf("%w: %w", ErrUnavailable, turnErr)
 			}
-			hash, _ := r.client.fetcher.GetNewestCheckpoint().GetUnconfirmedHash(missing.newest)
-			if missing.newest == r.last {
-				hash = r.lastHash
+			r.client.findSlotPeer(ctx, missing.newest, r.first)
+			buckets, err := r.fetchStride(ctx, missing, hash)
+			if turns.Release(1); err != nil {
+				return err
 			}
-			return r.fetchStride(ctx, missing, hash)
+			// An owner has only its block. Two reads of the rest shorten a chain of 16 such replies to 5.
+			newer, older := missing.skipBlocks(len(buckets)).splitInHalves()
+			if newer.count > 0 {
+				startRead(newer, buckets[len(buckets)-1].Root.StrideHash)
+			}
+			if older.count > 0 {
+				startRead(older, r.findHash(older.newest))
+			}
+			return nil
 		})
+	}
+	for _, missing := range r.planStrides(r.client.getSlotStart()) {
+		startRead(missing, r.findHash(missing.newest))
 	}
 	return group.Wait()
 }
 
-// fetchStride reads missing, whose newest block has hash unless that is zero. A holder may answer for fewer blocks.
-func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash ledger.Hash) error {
-	for missing.count > 0 {
-		query := content.BucketQuery{Prefix: r.prefix, Count: min(missing.count, content.MaxBucketCount)}
-		key := content.Key{Kind: content.KindBucket, Index: query.Encode()}
-		seeds := r.client.selectSlotSeeds(missing.newest, r.prefix)
-		request := fetch.Request{Key: key, Seeds: seeds}
-		if len(r.buckets) == 1 && len(seeds) > 0 {
-			// This is the read for each new head. An interactive one asks four more nodes as soon as the first is slower
-			// than the nearest, which triples its bytes.
-			request.Purpose = wire.PurposeBulk
-		}
-		piece, err := r.client.fetchResultOfBlock(ctx, request, missing.newest, hash)
-		if err != nil {
-			return fmt.Errorf("index of block %d: %w", missing.newest, err)
-		}
-		if piece.Number != missing.newest {
-			return fmt.Errorf(
-				"%w: block %v has number %d, expected %d",
-				ErrUnavailable,
-				hash,
-				piece.Number,
-				missing.newest,
-			)
-		}
-		if missing.newest >= r.client.getSlotStart() {
-			r.client.index.slotPeers.recordSender(missing.newest, seeds, piece.Sender)
-		}
-		for _, bucket := range piece.Buckets {
-			r.client.index.getCache().Add(r.getKey(bucket.Root.FirstNumber), bucket)
-			r.setBucket(bucket)
-			hash = bucket.Root.StrideHash
-			missing.newest -= commitment.RunStride
-			missing.count--
-		}
+// findHash returns zero if block number should be fetched by its number.
+func (r *bucketReader) findHash(number uint64) ledger.Hash {
+	if number == r.last {
+		return r.lastHash
 	}
-	return nil
+	hash, _ := r.client.fetcher.GetNewestCheckpoint().GetUnconfirmedHash(number)
+	return hash
+}
+
+// fetchStride returns the buckets of the newest blocks of missing, at least one. The newest has hash unless that is
+// zero.
+func (r *bucketReader) fetchStride(ctx context.Context, missing stride, hash ledger.Hash) ([]content.Bucket, error) {
+	query := content.BucketQuery{Prefix: r.prefix, Count: min(missing.count, content.MaxBucketCount)}
+	seeds := r.client.selectSlotSeeds(missing.newest, r.prefix)
+	request := fetch.Request{Key: content.Key{Kind: content.KindBucket, Index: query.Encode()}, Seeds: seeds}
+	if len(seeds) > 0 && r.client.index.slotPeers.hasPreferred(missing.newest) {
+		// That node has answered before. An interactive read would ask four more as soon as it is slower than the
+		// nearest, which triples the bytes.
+		request.Purpose = wire.PurposeBulk
+		request.MinHedgeDelay = farPeerTimeout
+	}
+	piece, err := r.client.fetchResultOfBlock(ctx, request, missing.newest, hash)
+	if err != nil {
+		return nil, fmt.Errorf("index of block %d: %w", missing.newest, err)
+	}
+	if piece.Number != missing.newest {
+		return nil, fmt.Errorf(
+			"%w: block %v has number %d, expected %d", ErrUnavailable, hash, piece.Number, missing.newest)
+	}
+	if missing.newest >= r.client.getSlotStart() {
+		r.client.index.slotPeers.recordSender(missing.newest, seeds, piece.Sender)
+	}
+	for _, bucket := range piece.Buckets {
+		r.client.index.getCache().Add(r.getKey(bucket.Root.FirstNumber), bucket)
+		r.setBucket(bucket)
+	}
+	return piece.Buckets, nil
 }
 
 // replaceOrphans reads again each bucket whose block is not the parent of the next.
@@ -249,7 +278,7 @@ func (r *bucketReader) replaceOrphans(ctx context.Context) error {
 	for offset := len(r.buckets) - 1; offset > 0; offset-- {
 		parentHash := r.buckets[offset].Root.ParentHash
 		if root := r.buckets[offset-1].Root; root.LastHash != parentHash {
-			if err := r.fetchStride(ctx, stride{root.FirstNumber, 1}, parentHash); err != nil {
+			if _, err := r.fetchStride(ctx, stride{root.FirstNumber, 1}, parentHash); err != nil {
 				return err
 			}
 		}

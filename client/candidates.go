@@ -47,7 +47,7 @@ func (c *Client) ListCandidateBlocks(
 		group.SetLimit(maxConcurrentAddressCount)
 		for offset, address := range addresses {
 			group.Go(func() (err error) {
-				lists[offset], err = c.readCandidates(ctx, address, first, header)
+				lists[offset], err = c.readCandidates(ctx, address, first, header, func([]CandidateBlock) {})
 				return err
 			})
 		}
@@ -77,6 +77,7 @@ func queryRange[T any](
 	if number, isByNumber := last.Number(); isByNumber && number < first {
 		return none, fmt.Errorf("first block %d is above last block %d", first, number)
 	}
+	defer c.startResponderSearch(ctx)()
 	return repeatAfterReorganization(func() (T, error) {
 		var header *content.Piece
 		group, ctx := errgroup.WithContext(ctx)
@@ -95,9 +96,10 @@ func queryRange[T any](
 	})
 }
 
-// readCandidates returns the candidates of address from block first up to last, in order.
+// readCandidates returns the candidates of address from block first up to last, in order. onStored gets the first of
+// them, which are in stored runs, as soon as they are known. It must not block or change them.
 func (c *Client) readCandidates(
-	ctx context.Context, address common.Address, first uint64, last *content.Piece,
+	ctx context.Context, address common.Address, first uint64, last *content.Piece, onStored func([]CandidateBlock),
 ) ([]CandidateBlock, error) {
 	view, err := c.getIndexView()
 	if err != nil {
@@ -119,7 +121,9 @@ func (c *Client) readCandidates(
 	var buckets []content.Bucket
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		stored, err = view.readStoredCandidates(ctx, address, plan.Runs, blocks)
+		if stored, err = view.readStoredCandidates(ctx, address, plan.Runs, blocks); err == nil {
+			onStored(stored)
+		}
 		return err
 	})
 	if !plan.Blocks.IsEmpty() {
@@ -134,7 +138,7 @@ func (c *Client) readCandidates(
 	if !descendsFromRuns(last, buckets, plan.Runs) {
 		return nil, errReplaced
 	}
-	return limitCandidates(append(stored, convertBuckets(buckets, address)...))
+	return limitCandidates(slices.Concat(stored, convertBuckets(buckets, address)))
 }
 
 // descendsFromRuns reports whether last, which ends buckets, is of the chain of runs. Those are final, so another

@@ -23,6 +23,7 @@ func (c *Client) FindTransaction(ctx context.Context, hash ledger.Hash) (*conten
 	if err := c.requireIndex(); err != nil {
 		return nil, err
 	}
+	defer c.startResponderSearch(ctx)()
 	piece, err := repeatAfterReorganization(func() (*content.Piece, error) { return c.searchSignedBlocks(ctx, hash) })
 	if err != nil {
 		return nil, fmt.Errorf("transaction %v: %w", hash, err)
@@ -45,7 +46,7 @@ func (c *Client) searchSignedBlocks(ctx context.Context, hash ledger.Hash) (*con
 	if blocks.IsEmpty() {
 		return nil, fmt.Errorf("%w: it starts at block %d", ErrOutsideIndex, blocks.First)
 	}
-	search := &transactionSearch{indexView: view, hash: hash, blocks: blocks}
+	search := &transactionSearch{indexView: view, hash: hash, blocks: blocks, triesClaims: true}
 	search.lastHash, _ = checkpoint.GetUnconfirmedHash(blocks.End - 1)
 	switch piece, gaps, err := search.run(ctx); {
 	case !errors.Is(err, errNotInRange):
@@ -66,28 +67,9 @@ func describeGaps(gaps []index.Range) error {
 	return fmt.Errorf("%w: no run covers blocks %v", ErrOutsideIndex, gaps[len(gaps)-1])
 }
 
-// searchRange searches the blocks of the slots first, which are cheaper and likelier.
-func (c *Client) searchRange(ctx context.Context, hash ledger.Hash, searched bucketRange) (*content.Piece, error) {
-	newer := searched
-	newer.first = min(max(searched.first, c.getSlotStart()), searched.last)
-	piece, parentHash, newerErr := c.searchBuckets(ctx, hash, newer)
-	isDecided := piece != nil || errors.Is(newerErr, ErrNotYetAvailable) || errors.Is(newerErr, errReplaced)
-	if isDecided || newer.first == searched.first || ctx.Err() != nil {
-		return piece, newerErr
-	}
-	older := bucketRange{first: searched.first, last: newer.first - 1, lastHash: parentHash}
-	piece, _, err := c.searchBuckets(ctx, hash, older)
-	if errors.Is(err, errNotInRange) {
-		return nil, newerErr
-	}
-	return piece, err
-}
-
 // searchBuckets returns the transaction as soon as a bucket has led to it, even if others are unavailable. Otherwise
-// it returns errNotInRange with the parent of the first block, or the reason why it cannot tell.
-func (c *Client) searchBuckets(
-	ctx context.Context, hash ledger.Hash, searched bucketRange,
-) (_ *content.Piece, parentHash ledger.Hash, _ error) {
+// it returns errNotInRange, or the reason why it cannot tell.
+func (c *Client) searchBuckets(ctx context.Context, hash ledger.Hash, searched bucketRange) (*content.Piece, error) {
 	fingerprint := index.ComputeFingerprint(hash[:])
 	readContext, endReads := context.WithCancel(ctx)
 	defer endReads()
@@ -104,19 +86,19 @@ func (c *Client) searchBuckets(
 	}
 	buckets, err := c.readBuckets(readContext, searched)
 	if piece := found.Load(); piece != nil {
-		return piece, parentHash, nil
+		return piece, nil
 	}
 	if err != nil {
-		return nil, parentHash, err
+		return nil, err
 	}
 	for _, bucket := range buckets {
 		for _, position := range index.SelectPositions(bucket.Entries, fingerprint) {
 			if piece, err := c.checkCandidate(ctx, hash, bucket, position); piece != nil || err != nil {
-				return piece, parentHash, err
+				return piece, err
 			}
 		}
 	}
-	return nil, buckets[0].Root.ParentHash, errNotInRange
+	return nil, errNotInRange
 }
 
 // readCandidateItem returns nil and no error if only the fingerprint of the transaction at position matches.

@@ -20,9 +20,13 @@ import (
 const (
 	// maxItemsPerBlock item reads of 12 kB cost about a third of a large block. Beyond that, the whole block is faster.
 	maxItemsPerBlock = 32
-	// An interactive read asks several holders, each of which sends the item. That is worth its bytes only for the last
-	// interactiveItemCount items of a history, because a slow read of an earlier one overlaps with later reads.
-	interactiveItemCount = 8
+	// An interactive read asks several holders, each of which sends the item, at twice the bytes of a bulk read. That
+	// is worth its time only for up to maxInteractiveItemCount items.
+	maxInteractiveItemCount = 8
+	// maxConcurrentItemReads lookups, most of which wait for a round trip, about fill a cellular link.
+	maxConcurrentItemReads = 64
+	// The items of up to maxEarlyItemCount stored transactions are read before the list is known to be complete.
+	maxEarlyItemCount = 1000
 )
 
 // AddressBlock is all transactions of one block that touch an address: as sender, recipient, created contract, emitter
@@ -62,11 +66,7 @@ func (c *Client) FetchHistory(
 	last content.Reference,
 ) (*History, error) {
 	history, err := queryRange(ctx, c, first, last, func(header *content.Piece) (*History, error) {
-		candidates, err := c.readCandidates(ctx, address, first, header)
-		if err != nil {
-			return nil, err
-		}
-		blocks, err := c.readAddressBlocks(ctx, address, candidates)
+		blocks, err := c.readHistory(ctx, address, first, header)
 		isEmpty := func(block AddressBlock) bool { return len(block.Transactions) == 0 }
 		return &History{Last: header, Blocks: slices.DeleteFunc(blocks, isEmpty)}, err
 	})
@@ -74,6 +74,35 @@ func (c *Client) FetchHistory(
 		return nil, fmt.Errorf("history of %v: %w", address, err)
 	}
 	return history, nil
+}
+
+// readHistory reads the items of the stored runs while the single blocks, which take longer, are still being listed.
+func (c *Client) readHistory(
+	ctx context.Context, address common.Address, first uint64, last *content.Piece,
+) ([]AddressBlock, error) {
+	var early, late []AddressBlock
+	earlyCount := 0
+	group, ctx := errgroup.WithContext(ctx)
+	readEarly := func(stored []CandidateBlock) {
+		if countTransactions(stored) <= maxEarlyItemCount {
+			earlyCount = len(stored)
+			group.Go(func() (err error) {
+				early, err = c.readAddressBlocks(ctx, address, stored)
+				return err
+			})
+		}
+	}
+	group.Go(func() error {
+		candidates, err := c.readCandidates(ctx, address, first, last, readEarly)
+		if err == nil {
+			late, err = c.readAddressBlocks(ctx, address, candidates[earlyCount:])
+		}
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return append(early, late...), nil
 }
 
 // readAddressBlocks returns one element for each of candidates.
@@ -84,15 +113,17 @@ func (c *Client) readAddressBlocks(
 ) ([]AddressBlock, error) {
 	blocks := make([]AddressBlock, len(candidates))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentIndexReads)
-	remainingCount := countTransactions(candidates)
+	group.SetLimit(maxConcurrentItemReads)
+	var request fetch.Request
+	if countTransactions(candidates) > maxInteractiveItemCount {
+		request = fetch.Request{Purpose: wire.PurposeBulk, MinHedgeDelay: farPeerTimeout}
+	}
 	for offset, candidate := range candidates {
 		block := AddressBlock{Number: candidate.Number, Hash: candidate.hash}
 		for _, transactionIndex := range candidate.transactionIndexes {
 			block.Transactions = append(block.Transactions, AddressTransaction{Index: transactionIndex})
 		}
 		blocks[offset] = block
-		remainingCount -= len(block.Transactions)
 		// A stored run does not name the hash, so the first read of each block supplies it.
 		if len(block.Transactions) > maxItemsPerBlock {
 			group.Go(func() (err error) {
@@ -101,13 +132,9 @@ func (c *Client) readAddressBlocks(
 			})
 			continue
 		}
-		purpose := wire.PurposeInteractive
-		if remainingCount >= interactiveItemCount {
-			purpose = wire.PurposeBulk
-		}
 		for listed := range block.Transactions {
 			group.Go(func() error {
-				hash, err := c.fillFromItem(ctx, block, &block.Transactions[listed], purpose)
+				hash, err := c.fillFromItem(ctx, block, &block.Transactions[listed], request)
 				if listed == 0 {
 					blocks[offset].Hash = hash
 				}
@@ -135,11 +162,11 @@ func describeFalsePosition(block AddressBlock, transactionIndex uint64) error {
 		ErrUnavailable, transactionIndex, block.Number)
 }
 
-// fillFromItem returns the hash of block.
+// fillFromItem sets the key of request, and returns the hash of block.
 func (c *Client) fillFromItem(
-	ctx context.Context, block AddressBlock, candidate *AddressTransaction, purpose wire.Purpose,
+	ctx context.Context, block AddressBlock, candidate *AddressTransaction, request fetch.Request,
 ) (hash ledger.Hash, err error) {
-	request := fetch.Request{Key: content.Key{Kind: content.KindItem, Index: candidate.Index}, Purpose: purpose}
+	request.Key = content.Key{Kind: content.KindItem, Index: candidate.Index}
 	piece, err := c.fetchResultOfBlock(ctx, request, block.Number, block.Hash)
 	if err != nil {
 		return hash, err

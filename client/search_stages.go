@@ -9,8 +9,9 @@ import (
 	"github.com/nuvola-mesh/nuvola/content"
 )
 
-// maxStageDelay is about twice the time of a stage, so a slow page delays the search of the other blocks by no more.
-const maxStageDelay = time.Second
+// maxStageDelay exceeds the time of 99% of the stages with their item, because the next one costs several times the
+// bytes. A slow page delays the search of the other blocks by no more.
+const maxStageDelay = 2 * time.Second
 
 // errNotInRange is a complete search without a result.
 var errNotInRange = errors.New("the blocks do not have the transaction")
@@ -18,9 +19,9 @@ var errNotInRange = errors.New("the blocks do not have the transaction")
 // searchStage searches some blocks for a transaction. Its error is errNotInRange if they do not have it.
 type searchStage func(context.Context) (*content.Piece, error)
 
-// runStages starts each stage when the previous ones have ended without a result, or after maxStageDelay. It returns
+// runStages starts each stage when the previous ones have ended without a result, or after maxDelay. It returns
 // the first result, or errNotInRange if all stages do.
-func runStages(ctx context.Context, stages ...searchStage) (*content.Piece, error) {
+func runStages(ctx context.Context, maxDelay time.Duration, stages ...searchStage) (*content.Piece, error) {
 	type outcome struct {
 		piece *content.Piece
 		err   error
@@ -38,7 +39,7 @@ func runStages(ctx context.Context, stages ...searchStage) (*content.Piece, erro
 			}(stages[0])
 			stages = stages[1:]
 			runningCount++
-			stageTimer = time.After(maxStageDelay)
+			stageTimer = time.After(maxDelay)
 		}
 		select {
 		case <-stageTimer:

@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"sync"
 
+	"github.com/nuvola-mesh/nuvola/index"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
@@ -20,7 +23,7 @@ const (
 type slotPeers struct {
 	mutex sync.Mutex
 	slots [wire.SlotCount]struct {
-		// preferred has sent the slot's last bucket. It is the zero value if no node of the slot has.
+		// preferred has sent the slot's last bucket, or has answered askSlot. It is the zero value if no node has.
 		preferred wire.Contact
 		// failed were asked first, and another node was faster. The latest is last.
 		failed []wire.Contact
@@ -59,6 +62,29 @@ func (p *slotPeers) recordSender(number uint64, seeds []wire.Contact, sender wir
 	})
 	if len(seeds) > 0 && seeds[0] != sender {
 		slot.failed = append(slot.failed[max(len(slot.failed)+1-maxFailedSlotPeerCount, 0):], seeds[0])
+	}
+}
+
+func (p *slotPeers) hasPreferred(number uint64) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.slots[wire.GetBlockSlot(number)].preferred != wire.Contact{}
+}
+
+// askSlot is indexfetch.NodeReader.AskSlot, whose result becomes the preferred node of slot.
+func (c *Client) askSlot(ctx context.Context, slot int, request wire.FindEntries, onEntries func([]index.Entry)) {
+	c.tryDatagrams(ctx, func(ctx context.Context, requester transport.Requester) {
+		if peer := c.index.nodes.AskSlot(ctx, requester, slot, request, onEntries); peer != (wire.Contact{}) {
+			c.index.slotPeers.recordSender(uint64(slot), nil, peer)
+		}
+	})
+}
+
+// findSlotPeer looks for a live node with the runs from block first on, unless the slot of block number has a preferred
+// one. That takes a tenth of the bytes of a lookup of the buckets.
+func (c *Client) findSlotPeer(ctx context.Context, number, first uint64) {
+	if number >= c.getSlotStart() && !c.index.slotPeers.hasPreferred(number) {
+		c.askSlot(ctx, wire.GetBlockSlot(number), wire.FindEntries{FirstNumber: first}, func([]index.Entry) {})
 	}
 }
 

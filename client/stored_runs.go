@@ -16,8 +16,12 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 )
 
-// optionalListTimeout bounds the request for larger runs than those that already cover a range.
-const optionalListTimeout = 1500 * time.Millisecond
+const (
+	// optionalListTimeout bounds the request for larger runs than those that already cover a range.
+	optionalListTimeout = 1500 * time.Millisecond
+	// After responderSearchTimeout, the fetch of the checkpoint has found better contacts than the bootnodes.
+	responderSearchTimeout = 400 * time.Millisecond
+)
 
 // errSignersChanged ends a query that has used roots of retired signers.
 var errSignersChanged = fmt.Errorf("%w: the signers changed during the query", ErrUnavailable)
@@ -192,4 +196,25 @@ func (c *Client) readFromNodes(ctx context.Context, read func(context.Context, i
 	}
 	defer lease.release()
 	return read(ctx, c.index.nodes.NewSource(lease.endpoint.WithCause(transport.CauseFirstWave)))
+}
+
+// tryDatagrams calls send unless datagrams are blocked. It is for requests that only save later ones time or bytes, so
+// it leaves errors to those.
+func (c *Client) tryDatagrams(ctx context.Context, send func(context.Context, transport.Requester)) {
+	if c.isUDPBlocked() {
+		return
+	}
+	if ctx, lease, err := c.socket.acquire(ctx); err == nil {
+		defer lease.release()
+		send(ctx, lease.endpoint.WithCause(transport.CauseFirstWave))
+	}
+}
+
+// startResponderSearch lets a query meet a node for its lists while it fetches its checkpoint.
+func (c *Client) startResponderSearch(ctx context.Context) (cancel func()) {
+	ctx, cancel = context.WithTimeout(ctx, responderSearchTimeout)
+	go c.tryDatagrams(ctx, func(ctx context.Context, requester transport.Requester) {
+		_ = c.index.nodes.FindResponder(ctx, requester)
+	})
+	return cancel
 }

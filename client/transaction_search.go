@@ -21,6 +21,8 @@ type transactionSearch struct {
 	blocks index.Range
 	// lastHash is that of the last of blocks, or zero for the canonical block.
 	lastHash ledger.Hash
+	// triesClaims is set if blocks ends with the newest signed block, and the result may be in any canonical block.
+	triesClaims bool
 
 	// likelyPlan is nil until the stored runs of the likely blocks are known.
 	likelyPlan atomic.Pointer[index.ReadPlan]
@@ -33,13 +35,17 @@ type transactionSearch struct {
 func (s *transactionSearch) run(ctx context.Context) (_ *content.Piece, gaps []index.Range, _ error) {
 	end := s.blocks.End
 	likely := s.blocks.Intersect(index.Range{First: end - min(end, likelyBlockCount), End: end})
-	piece, err := runStages(ctx,
-		func(ctx context.Context) (*content.Piece, error) {
-			plan, listErr := s.planReads(ctx, likely)
-			s.likelyPlan.Store(&plan)
-			s.likelyGaps = plan.Gaps
-			return s.searchRuns(ctx, plan, likely, listErr)
-		},
+	firstStages := []searchStage{func(ctx context.Context) (*content.Piece, error) {
+		plan, listErr := s.planReads(ctx, likely)
+		s.likelyPlan.Store(&plan)
+		s.likelyGaps = plan.Gaps
+		return s.searchRuns(ctx, plan, likely, listErr)
+	}}
+	if s.triesClaims {
+		firstStages = append(firstStages, s.searchClaims)
+	}
+	piece, err := runStages(ctx, maxStageDelay,
+		func(ctx context.Context) (*content.Piece, error) { return runStages(ctx, 0, firstStages...) },
 		s.searchRecentBlocks,
 		func(ctx context.Context) (*content.Piece, error) {
 			older := index.Range{First: s.blocks.First, End: likely.First}
@@ -93,5 +99,5 @@ func (s *transactionSearch) searchRecentBlocks(ctx context.Context) (*content.Pi
 		return nil, errNotInRange
 	}
 	searched := bucketRange{first: recent.First, last: recent.End - 1, lastHash: s.lastHash}
-	return s.client.searchRange(ctx, s.hash, searched)
+	return s.client.searchBuckets(ctx, s.hash, searched)
 }

@@ -9,12 +9,28 @@ import (
 	"github.com/nuvola-mesh/nuvola/index"
 )
 
-// pageDomain separates the IDs of pages from all others.
-const pageDomain = "nuvola index page\n"
+const (
+	// pageDomain and pageGroupDomain separate the hashes of pages from all others.
+	pageDomain      = "nuvola index page\n"
+	pageGroupDomain = "nuvola index page group\n"
+)
+
+// PageGroup is the first bytes of a page's ID. The pages with one prefix in the 16 children of a run share them, and
+// so their owners: a query that reads all of those needs one lookup.
+type PageGroup [4]byte
+
+// GetPageGroup returns the group of the page with id.
+func GetPageGroup(id ID) PageGroup { return PageGroup(id[:]) }
 
 // PageID returns the ID of the page of a stored run that starts at prefix. It covers the trie root, so a page that
 // retired signers have falsified is never mistaken for the true one.
 func PageID(root *commitment.RunRoot, prefix index.Prefix) ID {
-	run := binary.BigEndian.AppendUint64([]byte{root.Level}, root.FirstNumber)
-	return sha256.Sum256(slices.Concat([]byte(pageDomain), run, root.TrieRoot[:], prefix.Encode()))
+	encodeRun := func(run index.RunID) []byte {
+		return binary.BigEndian.AppendUint64([]byte{run.Level}, run.FirstNumber)
+	}
+	run := index.GetRunID(root)
+	id := sha256.Sum256(slices.Concat([]byte(pageDomain), encodeRun(run), root.TrieRoot[:], prefix.Encode()))
+	group := sha256.Sum256(slices.Concat([]byte(pageGroupDomain), encodeRun(run.GetParent()), prefix.Encode()))
+	copy(id[:], group[:len(PageGroup{})])
+	return id
 }

@@ -99,6 +99,8 @@ type Request struct {
 	LateSeeds <-chan []wire.Contact
 	// Purpose selects how many peers are raced, and the priority at the holders and on the downlink.
 	Purpose wire.Purpose
+	// MinHedgeDelay is as in lookup.Config.
+	MinHedgeDelay time.Duration
 	// Cause, if set, labels all requests of the fetch in metrics.
 	Cause transport.Cause
 	// CacheKey, if set, is the wire.Get.CacheKey of every request.

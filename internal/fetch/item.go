@@ -17,6 +17,10 @@ const expectedItemReplySize = 3*transport.FragmentSize - 32
 
 // estimateReplySize returns the size of the reply for which the request is padded.
 func (e *exchange) estimateReplySize() int {
+	if e.query.Request.Kind == content.KindItem && e.query.Request.Purpose == wire.PurposeBulk {
+		// Most of these requests get a referral, and the padding for a hundred items would fill a cellular uplink.
+		return transport.FragmentSize
+	}
 	if e.query.Request.Kind.IsDerived() {
 		return expectedItemReplySize
 	}

@@ -57,6 +57,7 @@ func newOperation(d *driver, search control.StartSearch) *operation {
 		HasCurrentCheckpoint: o.request.HasCurrentCheckpoint, NeedsQuorum: search.NeedsQuorum,
 		Directory: f.Directory, Memory: &f.Memory, BlockCountHint: f.BlockCountHint,
 		ReadWallClock: f.Now, IsExcluded: o.isExcluded, NumberHint: o.request.NumberHint,
+		MinHedgeDelay:    o.request.MinHedgeDelay,
 		WasLinkFullSince: f.pacer.hadBacklogSince,
 		Account:          d.machine.GetAccount(search.Goal),
 		GetDeadline: func() time.Time {

@@ -118,6 +118,8 @@ func (h *handler) HandleRequest(request *transport.Request) {
 		h.startTask(h.reads, request, func() { request.Reply(h.pages.AnswerGetBucket(message)) })
 	case *wire.ListRuns:
 		h.startTask(h.reads, request, func() { h.pages.ServeListRuns(request, message) })
+	case *wire.FindEntries:
+		h.startTask(h.reads, request, func() { request.Reply(h.recent.Runs.AnswerFindEntries(message)) })
 	case *wire.PageInventory:
 		request.Reply(h.pages.AnswerInventory(message))
 	default:
@@ -139,7 +141,8 @@ func isVote(message wire.Request) bool {
 // node, so that flooding it with reads cannot get it banned.
 func isSheddable(message wire.Request) bool {
 	switch message.(type) {
-	case *wire.Get, *wire.GetLease, *wire.GetRotations, *wire.FindNodes, *wire.GetBucket, *wire.ListRuns:
+	case *wire.Get, *wire.GetLease, *wire.GetRotations, *wire.FindNodes, *wire.GetBucket, *wire.ListRuns,
+		*wire.FindEntries:
 		return true
 	default:
 		return false

@@ -16,6 +16,7 @@ func (n *node) buildRuns() *runs.Keeper {
 		GetState:     n.archive.GetState,
 		ReadBlock:    func(id content.ID) *record.Record { return n.server.ReadWholeBlock(id) },
 		GetSlotStart: n.recent.Slots.GetStart,
+		RefreshPeers: n.recent.RefreshPeers,
 	})
 }
 

@@ -25,8 +25,8 @@ const (
 	shuffledCount = 4
 	// expectedProofSize holds the proof of an ordinary bucket, which then needs no round trip for an address token.
 	expectedProofSize = 1400
-	// expectedListSize is the most that a request without an address token can earn.
-	expectedListSize = 3*transport.FragmentSize - 32
+	// maxGroupWait exceeds 99% of the lookups of a page. A lost page delays the others of its group by no more.
+	maxGroupWait = time.Second
 	// A peer is silent after silenceFactor hedge delays, and at least minSilenceTimeout.
 	silenceFactor     = 4
 	minSilenceTimeout = time.Second
@@ -40,7 +40,9 @@ var (
 	// A proof is small, so two requests at once cost less than the wait for a dead node.
 	bucketWaveWidths = []int{2, 2, 3, 4, 6, 12}
 	// A list has up to 11 kB, and is first asked of a node that has just answered.
-	listWaveWidths = []int{1, 2, 3, 6}
+	listWaveWidths = []int{1, 1, 3, 6}
+	// A request of a race and its reply take 150 bytes.
+	raceWaveWidths = []int{4, 6, 12}
 )
 
 // NodeReader has what the datagram requests of one program share. It is safe for concurrent use.
@@ -48,6 +50,7 @@ type NodeReader struct {
 	fetcher *fetch.Fetcher
 	budget  retry.Budget
 	peers   peerMemory
+	slots   slotList
 }
 
 // NewNodeReader returns a reader that shares the peers and counters of fetcher.
@@ -63,27 +66,54 @@ type nodeSource struct {
 
 func (s nodeSource) ListRuns(ctx context.Context, request wire.ListRuns, accept AcceptRoots) error {
 	answerCount := 0
-	decisions := newSearch(0, s.selectListSeeds(), listWaveWidths, &s.budget)
-	err := runSearch(ctx, s, decisions, func(wire.Contact) wire.Request { return &request }, expectedListSize,
-		func(_ wire.Contact, reply *wire.Runs) (bool, []wire.Contact, error) {
-			isFinal, err := accept(reply.Encoded)
-			if err == nil {
-				answerCount++
-			}
-			return isFinal || answerCount == maxListAnswerCount, nil, err
-		})
+	err := askAnyNodes(ctx, s, &request, func(_ wire.Contact, reply *wire.Runs) (bool, error) {
+		isFinal, err := accept(reply.Encoded)
+		if err == nil {
+			answerCount++
+		}
+		return isFinal || answerCount == maxListAnswerCount, err
+	})
 	if errors.Is(err, errExhausted) {
 		return nil // The mesh has fewer nodes.
 	}
 	return err
 }
 
+// FindResponder races several nodes with an empty request, unless one has recently answered. The winner is live and
+// probably near, and has sent the address token that a long reply needs. Requests for lists call it, and a query that
+// does so while it waits for its checkpoint saves them that round trip.
+func (r *NodeReader) FindResponder(ctx context.Context, requester transport.Requester) error {
+	if len(r.listResponders(0)) > 0 {
+		return nil
+	}
+	decisions := newSearch(0, r.selectListSeeds(), raceWaveWidths, &r.budget)
+	buildRequest := func(wire.Contact) wire.Request { return new(wire.ListRuns) }
+	return runSearch(ctx, nodeSource{r, requester}, decisions, buildRequest, 0,
+		func(wire.Contact, *wire.Runs) (bool, []wire.Contact, error) { return true, nil, nil })
+}
+
+// askAnyNodes sends a request that every node can answer, until accept returns isFinal.
+func askAnyNodes[Reply any](
+	ctx context.Context, s nodeSource, request wire.Request, accept func(wire.Contact, *Reply) (isFinal bool, err error),
+) error {
+	if err := s.FindResponder(ctx, s.requester); err != nil {
+		return err
+	}
+	decisions := newSearch(0, s.selectListSeeds(), listWaveWidths, &s.budget)
+	return runSearch(ctx, s, decisions, func(wire.Contact) wire.Request { return request }, 0,
+		func(peer wire.Contact, reply *Reply) (bool, []wire.Contact, error) {
+			isFinal, err := accept(peer, reply)
+			return isFinal, nil, err
+		})
+}
+
 func (s nodeSource) FetchBucket(
 	ctx context.Context, root *commitment.RunRoot, request index.BucketRequest,
 ) (bucket Bucket, err error) {
 	pageID := content.PageID(root, request.Page)
-	seeds, widths := s.selectPageSeeds(pageID)
-	decisions := newSearch(pageID.Position(), seeds, widths, &s.budget)
+	group := content.GetPageGroup(pageID)
+	defer s.peers.waitForGroupSearch(ctx, group)()
+	decisions := s.planPageSearch(pageID)
 	buildMessage := func(peer wire.Contact) wire.Request {
 		contactCount := uint8(decisions.getReferralCount(peer))
 		return &wire.GetBucket{PageID: pageID, Prefix: request.Prefix.Encode(), ReferralCount: contactCount}
@@ -95,7 +125,7 @@ func (s nodeSource) FetchBucket(
 				return false, reply.Contacts, nil
 			}
 			if bucket, err = checkProof(root, request, reply.Proof); err == nil {
-				s.peers.recordHolder(pageID, peer)
+				s.peers.recordHolder(group, holder{peer, decisions.measureRoundTrip(time.Now(), peer)})
 			}
 			return err == nil, nil, err
 		})
@@ -204,8 +234,8 @@ func (r *NodeReader) classifyReply(peer wire.Contact, err error) queryState {
 // seedCount contacts of each sort cover the first waves if none answers.
 const seedCount = 12
 
-// selectPageSeeds returns the peers to ask first for a page, and the widths of the waves.
-func (r *NodeReader) selectPageSeeds(pageID content.ID) ([]wire.Contact, []int) {
+// planPageSearch starts with the holder of the page's group alone, if that is known.
+func (r *NodeReader) planPageSearch(pageID content.ID) *search {
 	directory := r.fetcher.Directory
 	seeds := r.rankPeers(directory.FindClosest(pageID.Position(), seedCount))
 	// The second request goes to a live node, so that the first wave gives at least a referral.
@@ -215,10 +245,15 @@ func (r *NodeReader) selectPageSeeds(pageID content.ID) ([]wire.Contact, []int) 
 		seeds = slices.Insert(seeds, min(len(seeds), 1), responders[offset])
 	}
 	seeds = slices.Concat(seeds, r.rankPeers(directory.SampleContacts(seedCount)))
-	if holder, isKnown := r.peers.findHolder(pageID); isKnown && !directory.IsBanned(holder) {
-		return slices.Insert(seeds, 0, holder), slices.Concat([]int{1}, bucketWaveWidths)
+	known, isKnown := r.peers.findHolder(content.GetPageGroup(pageID))
+	if !isKnown || directory.IsBanned(known.Contact) {
+		return newSearch(pageID.Position(), seeds, bucketWaveWidths, &r.budget)
 	}
-	return seeds, bucketWaveWidths
+	widths := slices.Concat([]int{1}, bucketWaveWidths)
+	decisions := newSearch(pageID.Position(), slices.Insert(seeds, 0, known.Contact), widths, &r.budget)
+	// The holder may be far, and the replies for a whole group follow each other.
+	decisions.firstHedgeDelay = known.roundTrip * 3 / 2
+	return decisions
 }
 
 // selectListSeeds alternates live nodes with random ones, because the live ones may all lag or collude.

@@ -1,6 +1,7 @@
 package indexfetch
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -26,10 +27,18 @@ type peerMemory struct {
 	responders *simplelru.LRU[wire.Contact, struct{}]
 	// unanswered has the time of the first request since each peer's last answer.
 	unanswered *simplelru.LRU[wire.Contact, time.Time]
-	// holders spare the further buckets of a busy address their lookups.
-	holders *simplelru.LRU[content.ID, wire.Contact]
+	// holders spare the other pages of a group, and the further buckets of a busy address, their lookups.
+	holders *simplelru.LRU[content.PageGroup, holder]
+	// searches has a channel for each group whose first holder is being looked up. It is closed after that.
+	searches map[content.PageGroup]chan struct{}
 	// answerTime is that of the latest answer.
 	answerTime time.Time
+}
+
+// holder is the node that has sent the latest proof of a group.
+type holder struct {
+	wire.Contact
+	roundTrip time.Duration
 }
 
 // lock returns the function that unlocks.
@@ -39,7 +48,8 @@ func (m *peerMemory) lock() func() {
 		// They fail only if the size is not positive.
 		m.responders, _ = simplelru.NewLRU[wire.Contact, struct{}](maxResponderCount, nil)
 		m.unanswered, _ = simplelru.NewLRU[wire.Contact, time.Time](maxRememberedCount, nil)
-		m.holders, _ = simplelru.NewLRU[content.ID, wire.Contact](maxRememberedCount, nil)
+		m.holders, _ = simplelru.NewLRU[content.PageGroup, holder](maxRememberedCount, nil)
+		m.searches = map[content.PageGroup]chan struct{}{}
 	}
 	return m.mutex.Unlock
 }
@@ -75,12 +85,39 @@ func (m *peerMemory) listResponders() []wire.Contact {
 	return m.responders.Keys()
 }
 
-func (m *peerMemory) recordHolder(pageID content.ID, holder wire.Contact) {
+func (m *peerMemory) recordHolder(group content.PageGroup, sender holder) {
 	defer m.lock()()
-	m.holders.Add(pageID, holder)
+	m.holders.Add(group, sender)
 }
 
-func (m *peerMemory) findHolder(pageID content.ID) (holder wire.Contact, isKnown bool) {
+func (m *peerMemory) findHolder(group content.PageGroup) (_ holder, isKnown bool) {
 	defer m.lock()()
-	return m.holders.Get(pageID)
+	return m.holders.Get(group)
+}
+
+// waitForGroupSearch lets one caller look up a group without a known holder, while the others wait for it, for at most
+// maxGroupWait. It returns the function to call after the caller's search.
+func (m *peerMemory) waitForGroupSearch(ctx context.Context, group content.PageGroup) (endSearch func()) {
+	unlock := m.lock()
+	ended, isRunning := m.searches[group]
+	isFirst := !isRunning && !m.holders.Contains(group)
+	if isFirst {
+		ended = make(chan struct{})
+		m.searches[group] = ended
+	}
+	unlock()
+	if isRunning {
+		select {
+		case <-ended:
+		case <-time.After(maxGroupWait):
+		case <-ctx.Done():
+		}
+	}
+	return func() {
+		if isFirst {
+			defer m.lock()()
+			delete(m.searches, group)
+			close(ended)
+		}
+	}
 }

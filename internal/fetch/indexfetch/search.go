@@ -47,9 +47,13 @@ type search struct {
 	// widths has the number of requests of each wave. The last element repeats.
 	widths    []int
 	allowance retry.Allowance
+	// firstHedgeDelay is the least hedge delay of the first wave.
+	firstHedgeDelay time.Duration
 
 	paths  [][]wire.Contact
 	states map[wire.Contact]queryState
+	// askTimes has the time of the latest request to each peer.
+	askTimes map[wire.Contact]time.Time
 	// latestWave has the peers whose answer starts the next wave.
 	latestWave                             []wire.Contact
 	waveCount, roundCount, roundQueryCount int
@@ -64,6 +68,7 @@ func newSearch(target uint64, seeds []wire.Contact, widths []int, budget *retry.
 	return &search{
 		target: target, widths: widths, allowance: retry.Allowance{Budget: budget},
 		paths: [][]wire.Contact{seeds}, states: map[wire.Contact]queryState{}, isWaveFree: true,
+		askTimes: map[wire.Contact]time.Time{},
 	}
 }
 
@@ -96,6 +101,10 @@ func (s *search) advance(now time.Time, hedgeDelay time.Duration) (_ []wire.Cont
 	}
 	for _, peer := range peers {
 		s.states[peer] = queryPending
+		s.askTimes[peer] = now
+	}
+	if s.waveCount == 0 {
+		hedgeDelay = max(hedgeDelay, s.firstHedgeDelay)
 	}
 	s.latestWave = peers
 	s.waveCount++
@@ -115,6 +124,11 @@ func (s *search) finishQuery(now time.Time, peer wire.Contact, state queryState,
 		s.nextWaveTime = now
 		s.isWaveFree = !s.hasBusyPeer
 	}
+}
+
+// measureRoundTrip takes the time at which peer has answered.
+func (s *search) measureRoundTrip(now time.Time, peer wire.Contact) time.Duration {
+	return now.Sub(s.askTimes[peer])
 }
 
 // getReferralCount returns the number of contacts to ask of peer, which is of the latest wave.

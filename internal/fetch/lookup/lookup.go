@@ -63,6 +63,9 @@ type Config struct {
 	Purpose wire.Purpose
 	// Seeds are asked before the contacts of Directory.
 	Seeds []wire.Contact
+	// MinHedgeDelay, if set, saves bytes at the cost of time: until a holder answers, no further peer is asked sooner
+	// after a silent one, and near peers replace none.
+	MinHedgeDelay time.Duration
 	// MaxRounds limits the rounds, unless it is 0.
 	MaxRounds int
 	// HasCurrentCheckpoint is true if Memory follows the mesh's checkpoints, so that one answer suffices for a verdict.
@@ -325,7 +328,7 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 	if l.startsFromSeeds() && !l.hasAnswer && l.round == 0 && l.search.waveCount > 0 {
 		l.search.followed = cmp.Or(l.redirects.named, l.spareSeeds) // They are likelier to be live than bootnodes.
 	}
-	wave := l.search.takeWave(now, l.config.Memory.GetHedgeDelay(), due)
+	wave := l.search.takeWave(now, max(l.config.Memory.GetHedgeDelay(), l.config.MinHedgeDelay), due)
 	if redirect := l.search.redirect; isRoundStart && l.round <= maxBusyRounds && redirect != nil && redirect.findUnasked() != nil {
 		wave = slices.Concat(wave, l.search.takeSeveral(redirect, swarmQueryCount))
 		if !l.search.isExhausted() { // Redirects must not keep the first holders from being asked again.

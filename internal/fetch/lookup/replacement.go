@@ -26,7 +26,7 @@ func (l *Lookup) replaceSilentPeers(now time.Time, missingCount int) time.Time {
 	}
 	memory := l.config.Memory
 	near := l.listReplacements()
-	if len(near) == 0 {
+	if len(near) == 0 || l.config.MinHedgeDelay > 0 && l.needsHolder() {
 		return time.Time{}
 	}
 	timeout := memory.GetNearTimeout()

@@ -41,6 +41,8 @@ type Node struct {
 	ReadBlock func(content.ID) *record.Record
 	// GetSlotStart is slots.Keeper.GetStart.
 	GetSlotStart func() wire.SlotStart
+	// RefreshPeers asks peers for their status. It must not block.
+	RefreshPeers func(...wire.Contact)
 }
 
 // Keeper has a node's signed roots and runs. It is safe for concurrent use.

@@ -96,6 +96,7 @@ var requestConstructors = [math.MaxUint8 + 1]func() Request{
 	typeOfferRun:      func() Request { return new(OfferRun) },
 	typePageInventory: func() Request { return new(PageInventory) },
 	typeOfferPages:    func() Request { return new(OfferPages) },
+	typeFindEntries:   func() Request { return new(FindEntries) },
 }
 
 // ErrMalformed marks a message that does not decode or that exceeds a limit.

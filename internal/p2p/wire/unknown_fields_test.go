@@ -46,6 +46,7 @@ func TestUnknownTrailingFieldsAreIgnoredAtEveryDepth(t *testing.T) {
 		&Pong{Status: status, SessionKey: [32]byte{1}, Report: new(NodeReport)}, &DialBack{Sender: testContact}, &DialBackResult{Source: Address{testContact.Address}}, new(WatchHead), &FindNodes{Count: 3},
 		&Nodes{Status: status, Contacts: contacts, RoundTrips: []byte{1, 2}}, new(GetRotations), new(Rotations), new(GetLease), new(OfferLease), new(LeaseReply), &GetState{LeaseVersion: 1, BaseRoot: ledger.Hash{1}}, &State{Lease: []byte{1, 2}, Delta: []byte{1, 2}, ShardRoots: []ledger.Hash{{1}}, SkippedTiles: []Tile{{Index: 1, Hashes: []ledger.Hash{{1}}}}},
 		new(GetShards), new(OfferShards), new(ShardStatus), &GetRange{BurstLength: 1, BurstMicroseconds: 1, ItemIndex: 1},
+		new(FindEntries), &FoundEntries{SlotPeers: contacts},
 		&GetBucket{Prefix: []byte{0}}, &BucketReply{Contacts: contacts}, new(ListRuns), new(Runs), new(OfferRun),
 		new(PageInventory), new(OfferPages), new(HeldPages),
 		&Forward{Recipient: testContact}, &ForwardReply{Confirmation: &Confirmation{Status: status}},

@@ -12,6 +12,7 @@ import (
 	"github.com/ethereum/go-ethereum/rlp"
 
 	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/index"
 	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
@@ -25,6 +26,9 @@ func listLimitedMessages(excess int) []any {
 		&GetBucket{Prefix: make([]byte, 1+excess)},
 		&BucketReply{Contacts: slices.Repeat([]Contact{testContact}, MaxPageReferralCount+excess)},
 		&Runs{Encoded: make([][]byte, MaxRootReplyCount+excess)},
+		&FindEntries{Prefix: make([]byte, EntryPrefixSize+excess)},
+		&FoundEntries{Entries: make([]index.Entry, MaxFoundEntryCount+excess)},
+		&FoundEntries{SlotPeers: slices.Repeat([]Contact{testContact}, SlotCount*MaxPeersPerSlot+excess)},
 		&PageInventory{Positions: make([]uint64, MaxPageInventoryCount+excess)},
 		&OfferPages{Count: uint8(MaxPageOfferCount + excess)},
 		&Get{ReferralCount: uint8(MaxReferralCount + excess)},

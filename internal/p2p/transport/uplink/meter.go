@@ -131,7 +131,7 @@ func (m *Meter) AdmitRequest(request *transport.Request) bool {
 	switch message := request.Message.(type) {
 	case *wire.Get:
 		purpose = message.Purpose
-	case *wire.WatchHead, *wire.GetBucket, *wire.ListRuns:
+	case *wire.WatchHead, *wire.GetBucket, *wire.ListRuns, *wire.FindEntries:
 	case *wire.GetHeaders:
 		purpose = wire.PurposeBulk
 	case *wire.GetRange:
