@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// A request for the list of slot peers ends after slotListTimeout, and those to the peers of one slot after
-	// slotTimeout, which is two round trips to another continent. A caller that gets no answer has other ways.
-	slotListTimeout = time.Second
-	slotTimeout     = 600 * time.Millisecond
+	// slotTimeout ends the request for the list of slot peers, and those to the peers of one slot. It covers three
+	// round trips to another continent. A caller that gets no answer has other ways.
+	slotTimeout = time.Second
 	// slotListLifetime is about the time in which 3% of the nodes leave. After a slot has had no answer, the list
 	// lasts minSlotListLifetime.
 	slotListLifetime    = 10 * time.Minute
@@ -93,7 +92,7 @@ func (s nodeSource) listSlotPeers(ctx context.Context, slot int) []wire.Contact 
 }
 
 func (s nodeSource) renewSlotList(ctx context.Context) {
-	searchContext, cancel := context.WithTimeout(ctx, slotListTimeout)
+	searchContext, cancel := context.WithTimeout(ctx, slotTimeout)
 	defer cancel()
 	var peers [wire.SlotCount][]wire.Contact
 	request := &wire.FindEntries{ListsSlotPeers: true}

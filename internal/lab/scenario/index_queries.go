@@ -6,10 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/ethereum/go-ethereum/common"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/nuvola-mesh/nuvola/client"
 	"github.com/nuvola-mesh/nuvola/commitment"
@@ -20,7 +23,9 @@ import (
 
 const (
 	// lookupCount new wallets look up a transaction of the last day, which gives a p99.
-	lookupCount = 100
+	lookupCount = 300
+	// maxConcurrentQueryCount wallets take less than a core.
+	maxConcurrentQueryCount = 6
 	// indexQueryCount new wallets make each other kind of query.
 	indexQueryCount = 20
 	// historyLength is the number of transactions of the address whose history has a target.
@@ -68,18 +73,18 @@ func (s ledgerScan) selectAddress() common.Address {
 	})
 }
 
-type indexQuery func(context.Context, *client.Client) error
+type indexQuery func(context.Context, *client.Client, *rand.Rand) error
 
 // newLookup returns the query for a random transaction of a random block from first on.
-func (h *Harness) newLookup(scan ledgerScan, first uint64) indexQuery {
-	return func(ctx context.Context, wallet *client.Client) error {
+func (s ledgerScan) newLookup(first uint64) indexQuery {
+	return func(ctx context.Context, wallet *client.Client, random *rand.Rand) error {
 		var number uint64
 		var hashes []ledger.Hash
 		for len(hashes) == 0 {
-			number = first + h.random.Uint64N(uint64(len(scan.hashes))-first)
-			hashes = scan.hashes[number]
+			number = first + random.Uint64N(uint64(len(s.hashes))-first)
+			hashes = s.hashes[number]
 		}
-		offset := h.random.IntN(len(hashes))
+		offset := random.IntN(len(hashes))
 		piece, err := wallet.FindTransaction(ctx, hashes[offset])
 		if errors.Is(err, client.ErrTransactionNotFound) ||
 			err == nil && (piece.Number != number || piece.Item.Index != uint64(offset)) {
@@ -89,7 +94,7 @@ func (h *Harness) newLookup(scan ledgerScan, first uint64) indexQuery {
 	}
 }
 
-func lookUpUnknownHash(ctx context.Context, wallet *client.Client) error {
+func lookUpUnknownHash(ctx context.Context, wallet *client.Client, _ *rand.Rand) error {
 	switch _, err := wallet.FindTransaction(ctx, ledger.Hash{1}); {
 	case err == nil:
 		return errWrongAnswer
@@ -101,7 +106,7 @@ func lookUpUnknownHash(ctx context.Context, wallet *client.Client) error {
 }
 
 func (s ledgerScan) newHistoryQuery(address common.Address) indexQuery {
-	return func(ctx context.Context, wallet *client.Client) error {
+	return func(ctx context.Context, wallet *client.Client, _ *rand.Rand) error {
 		fetched, err := wallet.FetchHistory(ctx, address, 0, content.ByNumber(uint64(len(s.hashes)-1)))
 		if err != nil {
 			return err
@@ -128,7 +133,7 @@ func (h *Harness) measureIndexQueries(firstNew uint64) {
 	h.Report("blocks in the index", float64(blockCount))
 
 	name := "a transaction of the last day"
-	lookup := h.newLookup(scan, blockCount-min(blockCount, blocksPerDay))
+	lookup := scan.newLookup(blockCount-min(blockCount, blocksPerDay))
 	latencies, kilobytes := h.measureQuery(name, lookupCount, lookup)
 	h.requireSamples("ms for "+name, latencies, 1500)
 	h.requireSamples("kB for "+name, kilobytes, 80)
@@ -139,7 +144,7 @@ func (h *Harness) measureIndexQueries(firstNew uint64) {
 	h.requireSamples("ms for "+name, latencies, 3000)
 	h.requireSamples("kB for "+name, kilobytes, 1000)
 
-	h.reportQuery("a transaction of the new blocks", h.newLookup(scan, min(firstNew, blockCount-1)))
+	h.reportQuery("a transaction of the new blocks", scan.newLookup(min(firstNew, blockCount-1)))
 	h.reportQuery("an unknown hash", lookUpUnknownHash)
 	h.reportQuery("the history of an idle address", scan.newHistoryQuery(idleAddress))
 }
@@ -152,30 +157,39 @@ func (h *Harness) reportQuery(name string, query indexQuery) {
 	}
 }
 
-// measureQuery runs query in one new wallet after another, and requires that none fails.
+// measureQuery runs query in each of walletCount new wallets, and requires that none fails.
 func (h *Harness) measureQuery(name string, walletCount int, query indexQuery) (latencies, kilobytes []float64) {
 	h.RunStep("query "+name, func(ctx context.Context) error {
+		var mutex sync.Mutex
+		var queries errgroup.Group
+		queries.SetLimit(maxConcurrentQueryCount)
 		for range walletCount {
 			wallet, err := h.newCellularWallet(nil)
 			if err != nil {
-				return err
+				return errors.Join(err, queries.Wait())
 			}
-			startTime := time.Now()
-			err = query(ctx, wallet.Client)
-			latency := time.Since(startTime)
-			stats := wallet.GetStats()
-			_ = wallet.Close() // It has no file to write.
-			switch {
-			case errors.Is(err, errWrongAnswer):
-				return err
-			case err != nil:
-				h.Logf("%s: %v", name, err)
-			default:
-				latencies = append(latencies, float64(latency.Milliseconds()))
-				kilobytes = append(kilobytes, float64(stats.SentBytes+stats.ReceivedBytes)/1000)
-			}
+			random := rand.New(rand.NewPCG(h.random.Uint64(), 0))
+			queries.Go(func() error {
+				defer wallet.Close()
+				startTime := time.Now()
+				err := query(ctx, wallet.Client, random)
+				latency := time.Since(startTime)
+				stats := wallet.GetStats()
+				mutex.Lock()
+				defer mutex.Unlock()
+				switch {
+				case errors.Is(err, errWrongAnswer):
+					return err
+				case err != nil:
+					h.Logf("%s: %v", name, err)
+				default:
+					latencies = append(latencies, float64(latency.Milliseconds()))
+					kilobytes = append(kilobytes, float64(stats.SentBytes+stats.ReceivedBytes)/1000)
+				}
+				return nil
+			})
 		}
-		return nil
+		return queries.Wait()
 	})
 	h.Require("failed queries for "+name, float64(walletCount-len(latencies)), AtMost(0))
 	return latencies, kilobytes

@@ -11,8 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/nuvola-mesh/nuvola/commitment"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/index"
@@ -35,8 +33,6 @@ const (
 	capacitySampleCount = 8
 	// One window per pageAuditInterval covers the 2 million pages of mainnet in a day.
 	pageAuditInterval = 10 * time.Second
-	// auditOwnerCount owners are asked first. Only if none proves a bucket of a page are all its candidates asked.
-	auditOwnerCount = 2
 	// For silenceTimeout, a silent node of unknown status is taken for one of an earlier release.
 	silenceTimeout = 10 * time.Minute
 	// announcementCount random nodes get a new root, and pass it on.
@@ -64,6 +60,10 @@ func (p *runPublisher) listPageNodes(ctx context.Context) (peers []pagesync.Peer
 // surveyOwners is pagesync.Placer.SurveyOwners, and remembers the silent nodes for later views.
 func (p *runPublisher) surveyOwners(ctx context.Context, view *pagesync.View, pages []*pagesync.Page) {
 	p.placer.SurveyOwners(ctx, view, pages)
+	p.recordSilence(view)
+}
+
+func (p *runPublisher) recordSilence(view *pagesync.View) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, silent := range view.ListDown() {
@@ -94,6 +94,14 @@ func (p *runPublisher) checkCapacity(ctx context.Context, root *commitment.RunRo
 		}
 	}
 	return nil
+}
+
+// splitIntoWindows returns the pages of the run of root in the order of their placement. Nodes take the last of its
+// first pages as evidence that all are saved, and then let smaller runs expire. So that page is alone in the last window.
+func splitIntoWindows(root *commitment.RunRoot, prefixes []index.Prefix) [][]index.Prefix {
+	last := index.GetFirstPage(root, index.CountFirstPages(root)-1)
+	others := slices.DeleteFunc(slices.Clone(prefixes), func(prefix index.Prefix) bool { return prefix == last })
+	return append(slices.Collect(slices.Chunk(others, pageWindowLength)), []index.Prefix{last})
 }
 
 // placePages returns nil once each page of prefixes has network.SavedCopies holders.
@@ -140,7 +148,7 @@ func (p *runPublisher) auditRuns(ctx context.Context) {
 		roots := p.listLargestRoots()
 		// A bridge that restarts often must not always audit the same runs.
 		rand.Shuffle(len(roots), func(a, b int) { roots[a], roots[b] = roots[b], roots[a] })
-		var window []auditedPage
+		var window []pagesync.AuditedPage
 		for _, root := range roots {
 			saved, _ := p.loadSavedRun(index.GetRunID(root))
 			if saved == nil {
@@ -149,7 +157,8 @@ func (p *runPublisher) auditRuns(ctx context.Context) {
 			}
 			for _, encoded := range saved.Pages {
 				prefix, _ := index.DecodePrefix(encoded) // The file's checksum covers it.
-				window = append(window, auditedPage{&pagesync.Page{ID: content.PageID(root, prefix)}, root, prefix})
+				page := &pagesync.Page{ID: content.PageID(root, prefix)}
+				window = append(window, pagesync.AuditedPage{Page: page, Root: root, Prefix: prefix})
 				if len(window) < pageWindowLength {
 					continue
 				}
@@ -163,40 +172,21 @@ func (p *runPublisher) auditRuns(ctx context.Context) {
 	}
 }
 
-type auditedPage struct {
-	*pagesync.Page
-	root   *commitment.RunRoot
-	prefix index.Prefix
-}
-
-// auditPages marks a page as lost if no candidate proves a bucket of it, and enough would take it.
-func (p *runPublisher) auditPages(ctx context.Context, audited []auditedPage) {
+// auditPages marks the runs of lost pages.
+func (p *runPublisher) auditPages(ctx context.Context, audited []pagesync.AuditedPage) {
 	if len(audited) == 0 || p.isCutOff.Load() {
 		return
 	}
-	view := pagesync.NewView(p.listPageNodes(ctx), p.Network.SubnetLimits)
-	for _, view.CopyCount = range []int{auditOwnerCount, pagesync.MaxOwnerRank} {
-		var pages []*pagesync.Page
-		for _, page := range audited {
-			pages = append(pages, page.Page)
-		}
-		p.surveyOwners(ctx, view, pages)
-		var proofs errgroup.Group
-		proofs.SetLimit(maxConcurrentPageOffers)
-		for pageIndex, page := range audited {
-			proofs.Go(func() error {
-				if p.placer.FindProvenHolder(ctx, view, page.Page, page.root, page.prefix) {
-					audited[pageIndex].Page = nil
-				}
-				return nil
-			})
-		}
-		_ = proofs.Wait()
-		audited = slices.DeleteFunc(audited, func(page auditedPage) bool { return page.Page == nil })
+	var view *pagesync.View
+	buildView := func() *pagesync.View {
+		view = pagesync.NewView(p.listPageNodes(ctx), p.Network.SubnetLimits)
+		return view
 	}
-	for _, page := range audited {
-		if ctx.Err() == nil && view.TakeCensus(page.Page).LackingCount >= network.SavedCopies {
-			p.markLost(index.GetRunID(page.root), page.Page)
+	lost := p.placer.FindLostPages(ctx, buildView, audited)
+	p.recordSilence(view)
+	for _, page := range lost {
+		if !p.isCutOff.Load() {
+			p.markLost(index.GetRunID(page.Root), page.Page)
 		}
 	}
 }

@@ -262,7 +262,7 @@ func (p *runPublisher) buildAndPlace(ctx context.Context, root *commitment.RunRo
 			trie.GetRoot(), root.TrieRoot)
 	}
 	readPage := func(prefix index.Prefix) (*index.Page, error) { return trie.ReadPage(file, root, prefix) }
-	for window := range slices.Chunk(trie.ListPages(), pageWindowLength) {
+	for _, window := range splitIntoWindows(root, trie.ListPages()) {
 		if err := p.placePages(ctx, root, window, readPage); err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package pagesync
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -34,12 +35,15 @@ type Placer struct {
 	// Throttle, if set, blocks until further bytes may be sent.
 	Throttle            transport.Throttle
 	MaxConcurrentOffers int
+
+	backoffs offerBackoffs
 }
 
 // batchHandler returns a peer's answer for some pages.
 type batchHandler func(peer wire.Contact, batch []*Page) (reply *wire.HeldPages, err error)
 
 // SurveyOwners asks the owners of pages which of them they hold, unless that is known. It marks silent peers as down.
+// One whose offers fail counts as full for a growing time, so that it can neither stall nor drain its senders.
 func (p *Placer) SurveyOwners(ctx context.Context, view *View, pages []*Page) {
 	for _, page := range pages {
 		view.forgetOutdated(page)
@@ -50,7 +54,9 @@ func (p *Placer) SurveyOwners(ctx context.Context, view *View, pages []*Page) {
 			request.Positions = append(request.Positions, page.ID.Position())
 		}
 		reply := new(wire.HeldPages)
-		return reply, p.Endpoint.Exchange(ctx, peer, request, reply)
+		err := p.Endpoint.Exchange(ctx, peer, request, reply)
+		reply.HasCapacity = reply.HasCapacity && !p.backoffs.isInBackoff(peer, time.Now())
+		return reply, err
 	}
 	for range maxSurveyRoundCount {
 		groups := view.groupByOwner(pages, stateUnknown)
@@ -65,9 +71,13 @@ func (p *Placer) SurveyOwners(ctx context.Context, view *View, pages []*Page) {
 // and returns nil for a page that cannot be sent.
 func (p *Placer) SendPages(ctx context.Context, view *View, pages []*Page, readPage func(content.ID) []byte) {
 	offerBatch := func(peer wire.Contact, batch []*Page) (*wire.HeldPages, error) {
+		startTime := time.Now()
 		reply, err := p.OfferPages(ctx, peer, len(batch), func(pageIndex int) []byte {
 			return readPage(batch[pageIndex].ID)
 		})
+		if ctx.Err() == nil {
+			p.backoffs.recordOffer(peer, startTime, time.Now(), err)
+		}
 		// The peer has declined whatever it does not hold now.
 		reply.HasCapacity = false
 		return reply, err
@@ -90,6 +100,7 @@ func (p *Placer) FindProvenHolder(
 		}
 		var reply wire.BucketReply
 		err := p.Endpoint.Exchange(ctx, peer.Contact, get, &reply)
+		page.hasBusyHolder = page.hasBusyHolder || errors.Is(err, transport.ErrBusy) || errors.Is(err, transport.ErrTimeout)
 		if err == nil {
 			_, err = index.CheckStoredBucket(root, request, reply.Proof)
 		}

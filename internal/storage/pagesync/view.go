@@ -57,6 +57,8 @@ var tokenSeed = maphash.MakeSeed()
 type Page struct {
 	ID      content.ID
 	answers []answer
+	// hasBusyHolder is set if a node has claimed the page, and has then refused or ignored the request for a proof.
+	hasBusyHolder bool
 }
 
 func (p *Page) getState(peer *Peer) answer {
