@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -51,9 +52,11 @@ func startSlotMesh(t *testing.T, mesh *testmesh.Mesh, blockCount int) *slotMesh 
 	}
 	time.Sleep(30 * time.Second)
 	m.publishBlocks(1, blockCount-1, 0)
-	for number := 1; number < blockCount; number++ {
-		m.publishRoots(number, number+1, m.listSlotNodes(number)...)
+	var offers sync.WaitGroup
+	for _, receiver := range mesh.Nodes {
+		offers.Go(func() { m.publishRoots(1, blockCount, receiver) })
 	}
+	offers.Wait()
 	time.Sleep(5 * time.Second)
 	return m
 }
