@@ -133,7 +133,7 @@ func (h *Harness) measureIndexQueries(firstNew uint64) {
 	h.Report("blocks in the index", float64(blockCount))
 
 	name := "a transaction of the last day"
-	lookup := scan.newLookup(blockCount-min(blockCount, blocksPerDay))
+	lookup := scan.newLookup(blockCount - min(blockCount, blocksPerDay))
 	latencies, kilobytes := h.measureQuery(name, lookupCount, lookup)
 	h.requireSamples("ms for "+name, latencies, 1500)
 	h.requireSamples("kB for "+name, kilobytes, 80)
