@@ -32,7 +32,7 @@ Both recoveries accept a high s, as blocks before Homestead need. The input is a
   Dishonest nodes can thus have 2 to 5 times their share among the slot holders that a seed names. That costs time, and no answer depends on it.
 - **Third parties.** A round sends at most 8 pings, once each, and takes 64 referrals. A share f of a seed's table can aim 64 f pings a second.
 - **Expiry (F683).** The last page vouches for the earlier windows, because a bridge stops at the first that fails. It says nothing of the other pages of its own window, which is the whole of a run with up to 256 pages.
-  If a few of those find no owners, the smaller runs can expire, and queries for those pages are unavailable until the bridge places them. A restart draws the other 4 pages again.
+  If a few of those find no owners, the smaller runs can expire, and queries for those pages are unavailable until the bridge places them. A restart draws the other 4 pages again. It was [fixed later](index-queries.md#placement).
 
 ## Seed witnesses and reported sizes
 

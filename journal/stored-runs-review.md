@@ -33,6 +33,8 @@ Only by reading: a reorganization at the boundary between stored runs and single
 
 ## Not fixed
 
+These were [fixed later](index-queries.md#placement).
+
 - **F619.** Repair sends a page again in each round to a peer that reports space and never confirms. One such peer drew 68 kB/s from each of 4 nodes with 64 pages, for all 9 minutes of the test. Pages with fewer holders go first, and a reader can draw more. Remembering the failure until the next review would gain nothing on a node with over 2,880 pages.
 - **F620.** A window of pages waits for its slowest offer. A peer that read the pages and never replied held it for 30 s. One that keeps the connection alive has 2 minutes for each 16 pages, and the next window asks it again.
 - **F621,** by reading. The audit takes "busy" for a failed proof. If all holders of a page are busy, and 8 other candidates have space, the bridge reads all blocks of the run again.
