@@ -50,7 +50,26 @@ before that is written, so the headers are fetched ahead, which adds 1% of the b
 
 Wrong guess: that the writer was the limit. Concurrent epochs alone gained nothing, and used 2 of 8 cores, while two processes with an epoch each took 8.4 s.
 The limit is in the client, probably its one transfer engine. On 2 cores it is the CPU: 1 ms per block in the exporter and 0.6 ms in the nodes, against 0.35 ms for HTTP.
-That profile is flat, with no function above 5%. Four epochs, and several clients on one slow link, were not measured.
+That profile is flat, with no function above 5%. Several clients on one slow link were not measured.
+
+On 32 quiet cores, with 8 nodes on loopback and files in memory, 3 alternating runs of each:
+
+| Epochs | Bytes | Export, s | `curl` and `sha256sum`, s | Ratio of speeds |
+| --- | --- | --- | --- | --- |
+| 4 | 3.0 GB | 10.9, 10.8, 10.5 | 18.7, 16.0, 14.5 | **1.39 to 1.73** |
+| 2 | 1.2 GB | 8.6, 7.4, 7.3 | 6.5, 6.2, 6.3 | **0.76 to 0.87** |
+| 1 | 0.55 GB | 8.6, 6.6, 6.7 | 2.7, 2.6, 2.5 | **0.31 to 0.40** |
+
+The target of 0.7 holds from two epochs on. The export used 5 to 10 cores there, and the comparison one. It is missed for a single epoch, and for tiny blocks:
+with 5 kB on 4 cores, shared with the nodes, the ratio was 0.07 to 0.12, at about 3,500 blocks/s.
+
+One epoch is bound by its one client. On 4 cores, the bare `FetchRange` of 0.9 GB took 6.3 of the export's 8.0 s. Most of the rest copies the ere sections into the archive.
+
+| Not built | Reason |
+| --- | --- |
+| Fetching the headers first, so that bodies go straight into the archive | It saves two thirds of that copy, about 1 s, and the headers took 0.65 s |
+| Several clients for one epoch | Later parts would wait in files, and the one writer would still need an estimated 4 s, a ratio of 0.6 |
+| `GOGC=400` | 9% less CPU and no less time in one run, for 550 MB in place of 230 |
 
 ## Gaps
 

@@ -73,6 +73,9 @@ and a scrape and an evaluation: 140 s if Prometheus does those every 15 s, and 2
 | 16 | 34 | The same ranges | 84 s | 33 s |
 | 22, after it | 227 | The same ranges | 81 s | 58 s |
 
+A later run on 48 nodes, without Prometheus, killed 16 holders shortly before a round. The metric said `lost` after 11 s, and the page in Chromium named 8 blocks, as many as a deletion audit found missing.
+That audit also failed the 85 blocks with 10 or 11 copies, and passed with `--republish` in 7 s.
+
 With a firewall rule that dropped its datagrams, a monitor reported `cut_off` in the next round, and `saved` in the first one afterwards. Nodes of e161c7d answer it, without figures.
 
 ## What failed
