@@ -257,11 +257,12 @@ func (o *operation) handleRefusal(refused *exchange, overloadRatio int, redirect
 	if o.exchanges[refused.query] == nil || refused.evidence != nil {
 		return
 	}
-	o.traceStep(refused.query.Contact, StepBusy, nil)
 	if redirect == nil {
+		o.traceStep(refused.query.Contact, StepBusy, nil)
 		o.stepLookup(lookup.Refused{Query: refused.query, OverloadRatio: overloadRatio})
 		return
 	}
+	o.traceStep(refused.query.Contact, StepReferred, nil)
 	contacts := routing.FilterReferrals(refused.query.Contact, redirect)
 	if o.lookup.IsSeed(refused.query.Contact) {
 		o.fetcher.Directory.ReportReferral(contacts) // The next fetch then needs no seed, even if this one fails.
