@@ -154,7 +154,7 @@ func TestFetchesDuringAPauseOfTheMeshSendFewRequests(t *testing.T) {
 			})
 		}
 		fetches.Wait()
-		for index, maxCount := range []float64{21.5, 25} {
+		for index, maxCount := range []float64{19.5, 25} {
 			if count := float64(requestCounts[index].Load()) / walletCount; count > maxCount {
 				t.Errorf("a %s wallet sent %.1f requests, expected at most %v", []string{"returning", "new"}[index], count, maxCount)
 			}

@@ -89,3 +89,48 @@ They then wait until a far seed could have answered, which [saves requests](firs
 The wait was the nearest answer's round trip plus the distance to another continent. If that answer came from a far seed, the distance counted twice. A cached DNS answer now makes a client on a slow link seek its quorum early, which costs 5 requests.
 
 The one bootnode of the first wave stays, although it is a seventh of the requests. Its answer is how a wallet with a current file learns that it can use the other 2,047. The file has no date that could replace that.
+
+A first header now [leaves that bootnode to the first payload](first-waves.md#seeds-that-are-busy-or-silent).
+
+# Returning wallets that had not found their region
+
+## Problem
+
+On 4,180 nodes with 30% down, returning wallets of the two regions without a live seed had 316 of the 659 payloads on `wifi` that took over 800 ms, young blocks aside. New wallets of those regions had 283.
+The histories give the share of recent headers that took over 100 ms in a wallet's second fetch:
+
+| Region | A | B | C | D |
+| --- | --- | --- | --- | --- |
+| After a first payload | 2% | 3% | 18% | 38% |
+| After a first header | 19% | 18% | 38% | 61% |
+
+- Only the nearest peer's reply supplied candidates. If that was a seed that had been asked [for its checkpoint alone](seed-load.md), the wallet had no near node and no candidate. That was the 19%.
+- Nodes name every region only to a wallet without a checkpoint, so a wallet had one chance, and 4 requests in 10 minutes.
+- The name server's delay, which tells a far region from a slow access network, was forgotten after the first lookup.
+
+## Changes
+
+A wallet keeps that delay. While its nearest peers are farther than 1.25 times it plus 25 ms, or it knows none, every far reply supplies candidates, and the first two waves omit the checkpoint's digest.
+A first wave adds 3 candidates, up to 12 in 10 minutes. A wallet on a slow link whose name server answers from a cache wastes those.
+
+[The model](hot-blocks.md#the-model) with `-large-nodes 20000 -large-old-file`, in which regions C and D have no live seed. Payloads on `wifi` in ms, one run for each figure. Two runs of one variant differ by up to 15 in the first column, and by 100 in the p99 of a region.
+
+| Variant | All: p99; requests | Returning, newest blocks by number: p99 | Returning in D: p90 | New in C: p90 |
+| --- | --- | --- | --- | --- |
+| Before | 814; 12.2 | 565 | 764 | 647 |
+| **The search for the region** | 800; 12.2 | 361 | 600 | 660 |
+| And a hedge with the near contacts of referrals, after one near timeout | 780; 12.5 | 353 | 572 | 653 |
+| And near contacts first in every hedge | 792; 12.6 | 352 | 602 | 640 |
+| The search, with a more exact demand for holders in the model; 2 runs | 790 and 782; 12.1 | | 677 and 630 | 649 and 662 |
+| And far replies do not delay the search for further holders | 771; 12.2 | | 608 | 588 |
+| Or all 4 seeds are asked for a first payload, in place of 3 | 768; 12.3 | | 583 | 611 |
+| Or 5 seeds | 772; 12.6 | | 575 | 593 |
+| **The search, no delay, and 4 seeds;** 2 runs | 768 and 753; 12.3 | | 632 and 571 | 557 and 541 |
+
+The fourth full request adds about a ninth to the seeds' bytes, by calculation, and no request. It replaces the fallback after a checkpoint, which cost a far wallet a second far round trip.
+The near hedge is in "Hedge with the near contacts of referrals", and the next commit removes it.
+
+## What stands in the way
+
+A new wallet without a seed in its region spends 210 to 270 ms before its first referral. In the smallest region, a bucket often has no live near peer, and a block outside the slots few near holders.
+Those fetches are about 9% of all, so they set the p99 of payloads whatever the lookup does. A seed in each region would remove the first part.

@@ -51,3 +51,26 @@ With 8 copies on 160 nodes, and a constant delay for each late node, the p99 was
 about 45 to 120 ms in 3 of 12 traced slow fetches, for a second copy of the payload. It was not built.
 
 **A first wave of 3 in place of 4** would be silent in 2.7% of the fetches in place of 0.8%, with 30% down, and each such wave costs 130 ms. That moves the p99, so the width stays.
+
+## Seeds that are busy or silent
+
+**A redirect (F675).** A wallet that every seed had shed knew no other node. A busy seed now [names 6 nodes](seed-load.md), and the wallet asks 5 at once, remembers all, and asks no further seed in that search.
+It does not back off, because a busy seed shows no overload of the mesh, unless another node has refused too. Only the file's seeds are followed: any other peer could spend the 5 free requests on silent nodes.
+
+**The bootnode of a first header.** With 7 or more seeds, that header waits for three of them anyway, so it asks no bootnode, which saves one of its 7 or more requests.
+The first version forgot why that bootnode [had stayed](far-regions.md#a-new-wallets-first-header): only its answer lets a wallet use a current file. The next payload now asks it, so the request is moved and not saved for a wallet that reads payloads.
+If no seed's name resolves, a first header starts 300 ms later.
+
+**A pause of the mesh (F530).** `TestFetchesDuringAPauseOfTheMeshSendFewRequests` counts the requests of 20 wallets of each kind in 10 s of silence.
+
+| Wallet | Before | After | What changed |
+| --- | --- | --- | --- |
+| Returning | 22.5 | 18.5 | The first round has 1 request in place of 2, and the two before the deadline 1 and 2 in place of 2 and 3, which gave 20.4. Each of the 2 requests to seeds replaces a round |
+| New | 33.8 | 23.5 | Once 4 seeds have resolved, their silence counts like that of known contacts |
+
+A new wallet had kept trying bootnodes at the pace for a file without seeds. If all seeds are gone, it now tries about 15 in its first fetch in place of 26, beside the stable nodes and the entry nodes.
+
+**False refusals (F664).** Two refusers kept a fetch from the entry nodes for good. A wallet that no node has ever answered, and that no seed has refused, now tries them after 6 s.
+For other wallets, such refusals cannot be told from a real overload, in which nearly every fetch would open connections to the few entry nodes. That case stays open.
+
+**One live bootnode beside silent seeds (F83)** stays open: finding it takes 1,000 requests, and the silence looks like the pause above.

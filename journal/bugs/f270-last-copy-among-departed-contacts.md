@@ -4,8 +4,9 @@
 
 **Symptom.** With 18 of 24 nodes down and one copy left, a fetch timed out after 10 s. At 63c2802, 2 of 105 such fetches took 10 s or more.
 
-**Cause.** Not traced. Probably the referrals still name the departed nodes, and the retry budget pays for few requests in each round.
+**Cause.** The referrals still name the departed nodes. After a round without an answer, the next had one request, as in an outage, and rounds are 2 s apart.
 
-**Fix.** None was tried.
+**Fix.** A lookup that has had an answer keeps 2 requests in a round. With 20 meshes of 200 wallets each, 2 of 4,000 fetches of a body timed out before, and 15 took over 7 s. After it, none timed out, and 6 took over 7 s.
+That sample cannot show a rate of zero. More requests would also go to a mesh that is overloaded. An [earlier attempt](../fetch-state-machine.md#known-issues) skipped silent peers, and failed on full links.
 
-**Test.** `TestClientFindsLastCopyWhenItsContactsHaveLeft` has that workload, and takes a timeout as the expected failure. The original test now gives every live seed a copy, and allows no failure. An independent, model-run review found that less strict: neither test bounds the rate of timeouts.
+**Test.** `TestClientFindsLastCopyWhenItsContactsHaveLeft` has that workload, and allows no failure. It reads a body, because every node has a recent header.

@@ -62,7 +62,12 @@ func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	}
 	if l.suspectsOutage() {
 		askedCount := len(l.foundSeeds) - len(contacts)
-		l.askPeers(now, l.search.takeSeveral(added, minRoundTokens-askedCount), l.getCause())
+		wave := l.search.takeSeveral(added, minRoundTokens-askedCount)
+		l.askPeers(now, wave, l.getCause())
+		if len(wave) > 0 && l.startedRound < l.round && !l.search.nextWaveTime.Equal(l.lastRoundTime) {
+			// The request replaces a round.
+			l.search.nextWaveTime = now.Add(l.allowance.StartBackoff(l.config.Memory.GetHedgeDelay()))
+		}
 		return
 	}
 	hedgeDelay, missingCount := l.config.Memory.GetHedgeDelay(), l.countFirstSeeds()
