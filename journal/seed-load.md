@@ -11,7 +11,7 @@ Each live seed received about 5,100 requests a second, sent 9 to 11 MB/s unless 
 - A fifth of a seed's CPU time was `Uplink.GetBacklog`, which walks the queue that the overload had filled.
 
 `scenario seed-load` passed at the same rate. It fetches only headers, so no seed sends a payload. Its ledger has 1,500 blocks and its link one region, so proofs are short and no reply names far regions.
-Each seed has a core of its own. It limits only dropped requests, and did not report how full the uplinks were. It now does, but still has that workload, and was not run again.
+Each seed has a core of its own. It limited only dropped requests, and its seeds were not those of the nodes' own file, so they did not know that they were seeds. It [now has production's workload](#the-scenario).
 
 ## Design
 
@@ -49,5 +49,56 @@ On real processes, one run of `scenario seed-outage --nodes 120 --bootnodes 80 -
 
 - A new wallet's first payload takes 65 to 85 ms longer at the median, because fewer near seeds refer it. Asking 2 more seeds for their checkpoint recovers half of that, for 0.8 more requests to the seeds.
 - Asking only 3 seeds halves their requests, but 27% of the wallets then reach one live seed. If that is far, the quorum takes a second and often a third round trip. Wider waves of its contacts did not repair the p99. That version was not committed.
-- The requests fall by only a sixth, and each still costs the seed an X25519 operation. A burst of several times the rate still overloads the seeds, and a wallet that they all shed knows no other node. More seeds in the file divide the load.
+- The requests fall by only a sixth, and each still costs the seed an X25519 operation. A burst of several times the rate still overloaded the seeds, until they sent [redirects](#redirects).
 - The first seeds to resolve get the full requests. Name servers that always answer in one order would load some seeds more than others.
+
+## Redirects
+
+After 10 s of 30,000 new wallets a second, fetches on 50,160 nodes still failed 70 s later (F675). A wallet that every seed had shed knew no other node, so its next fetch returned to the seeds.
+Such a burst sends each seed 20,000 requests a second. That leaves 50 µs and 625 bytes for each, so the answer must do without a key agreement.
+
+| Answer of a busy seed | Verdict |
+| --- | --- |
+| A sealed reply with a few contacts | Released wallets understand it. But X25519 alone took 68 µs in the profile below, so one core could not answer the burst. Not built |
+| A refusal with contacts in the clear | Anybody on the path could name the 3 nodes of a wallet's quorum. Not built |
+| A refusal with a signature for each request | It cannot be replayed, but signing costs about as much as all else for that request. Not built |
+| **A refusal with a signed list that serves 16 requests** | Kept. It takes about 365 bytes on the link |
+
+The shedder waits 2 s before it refuses, because a refusal can cost a fetch. A redirect costs one round trip, so a seed decides from the present length of its queues.
+Redirects bypass the uplink's queue, where the replies to unmarked requests could delay them by 300 ms, but count against its rate and feed its estimator.
+`Uplink.GetBacklog` now keeps running sums for short replies, and a finished flow leaves the round robin without a scan. With 1,500 queued replies, a request costs the scheduler 0.45 to 0.69 µs in place of 231 to 244 (`BenchmarkQueuedReply`, 3 runs).
+
+### The scenario
+
+One machine cannot run 30,000 wallets a second, so `scenario seed-load` shrinks the uplinks of the seeds and entry nodes with the rate. It has production's mix, `field` links, 3 silent seeds and the burst.
+These are alternating runs of `--nodes 64 --rate 300 --blocks 300`, a hundredth of production, on 4 cores of a busy host. Each phase of 10 s has about 3,000 fetches. No answer was wrong.
+
+| | 02e42da4 | With redirects, and the wallet that follows them |
+| --- | --- | --- |
+| Failed in the burst | 326, 392, 548 | 0, 0, 0 |
+| Failed in the next 20 s | 15, 39, 332 | 0, 0, 0 |
+| First header on `wifi` in the burst: p50; p99, ms | 1,751 to 1,966; 8,847 to 10,552 | 251 to 253; 538 to 541 |
+| Its p99 in the next 10 s | 7,120 to 9,644 | 416 to 539 |
+| Requests per fetch in the burst | 19.5 to 20.6 | 12.0 |
+| The busiest seed's uplink in the last 10 s | 77 to 93% | 69 to 70% |
+
+The second column has other changes of the wallet too. **The seed's half alone made it worse:** with wallets that took a redirect for a refusal with a ratio of 0, and so retried every 0.3 s, 5,252 of 8,916 fetches failed in one run. No release has such wallets.
+
+### One seed at full rate
+
+`BenchmarkOverloadedNode -overload-initial` sends header requests from new sessions, for 5 s, to a seed process with one core and an emulated uplink of 100 Mbit/s whose rate it must learn. The first run of each row starts from 20 Mbit/s.
+
+| Offered per second | 02e42da4: answered within 300 ms | p50, ms | Now: answered | Of those, redirects | p50, ms |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 5,375; 8,798; 8,611 | 67 to 230 | 19,288; 19,820; 19,888 | 14,700 to 15,000 | 14 to 18 |
+| 30,000, once | 8,593 | 65 | 28,516 | 27,085 | 30 |
+
+With all requests from one port, only 14,600 to 17,300 were answered. One sender may queue 256 replies, and the seed had paid for the key agreement of those that it then dropped. The benchmark now uses 64 ports.
+
+### Limits
+
+- Wallets of e161c7d do not mark their requests, so they get a sealed reply or none, as before. A burst of those still overloads a seed.
+- A wallet with a recent token of the seed sends requests without padding, which are too short for a redirect. They meet the ordinary shedder.
+- The path can replay any list that a seed has ever signed. It thus chooses among the nodes that were once in that seed's table, where it could before only drop the replies of honest nodes. A timestamp would need the wallet's clock to be right.
+- 100 Mbit/s carry about 25,000 redirects a second. Beyond that, a seed drops requests.
+- A busy seed still serves the payloads that it owns, because it may hold one of their last copies. It owns 1 record in about 3,000.
