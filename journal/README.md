@@ -50,6 +50,7 @@ Start with [where the time goes](where-the-time-goes.md).
 
 - [Recent headers on every node](recent-headers.md)
 - [Slots for the newest blocks](slots.md)
+- [A new block's first seconds](slot-spread.md)
 - [Near copies](near-copies.md)
 - [Spreading a hot block](swarm.md)
 - [Faster swarms, and fewer requests in an overload](invitations.md)

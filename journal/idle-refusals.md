@@ -31,3 +31,17 @@ Refusals became rare, and nothing became faster. Gets per fetch went from 5.8 to
 With the higher limit, the 16 fetches with the largest excess had no refusal. In 13, no holder answered within 200 ms, because the first ones were in other regions or behind a referral.
 The other 3 read 750 kB or more from holders with 5 Mbit/s, or from a far one with 20.
 That mesh has 6 nodes in a slot, so it overstates the first cause. What could help is more near holders, and referrals that prefer fast ones. A peer's status has no uplink rate for that.
+
+## The busiest slot
+
+On 4,180 nodes, the slot of the newest block refused 15% of its requests, and the other slots 6 to 8%. [The harness of one slot](slot-spread.md#spreading) had that load on 200 nodes for 12 s, with pieces of 400 and 700 kB. Each row has 2 runs.
+
+| Limit | Refusals per fetch | `wifi`: p50; p99, ms |
+| --- | --- | --- |
+| 150 ms | 1.0 | 221; 400 and 442 |
+| Offers of the same record count 2/5 too | 0.4 to 0.5 | 217 to 220; 392 and 398 |
+| **300 ms while the uplink is under 40% used** | 0.3 to 0.4 | 219 to 222; 356 and 382 |
+| 600 ms | 0.0 | 218 to 221; 356 and 361 |
+
+At this load the higher limit does gain. It applies only to complete copies in a slot, until the node has invited a cache. A read above 150 ms still counts for invitations, so a crowd is noticed as early as before.
+The mean p99 of 6 crowds of 100 reads a second was 1.33 s with it and 1.24 without. One first crowd, at 1.71 s, is most of that difference.

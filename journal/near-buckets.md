@@ -58,3 +58,10 @@ A run of 50,160 real nodes before these changes showed two things that they do n
 
 - Tables had 1,400 to 1,790 peers, against 1,200 here. Buckets stayed above their capacity from the time when a starting node's neighborhood was wider. They are now [pruned](routing-table.md#former-neighbors).
 - The newest blocks' payloads are slow mainly by hash. For returning wallets, 66% met a refusal and the p99 was 1,538 ms, against 38% and 588 ms by number. A lookup by hash starts at the contacts closest to the hash, which all wallets share. That cause was not traced.
+
+## Dishonest sources (F682)
+
+A source can make all 8 samples of its round near slot holders, where an honest one yields about 3, or under 2 in a small region. A referral now draws from 3 random ones of each round.
+By calculation, dishonest nodes then have about their share in a large region, and twice it in one with 5% of the nodes.
+
+The cost is that an honest sample of a small round is named more often. In `TestBucketsAndReferralsInLargeMesh`, the busiest holder was in 5% of the referrals before, in 6% with 3, and in 7 to 9% with 2, in 3 to 12 runs each.

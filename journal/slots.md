@@ -22,6 +22,8 @@ were filled in advance. This entry is about filling them: one copy in and one ou
 
 An ordinary fill follows referrals, which lead to the owners. A slot's fill therefore has a directory of its own, which excludes every peer that has not offered the block.
 
+Owners later [announced each block](slot-spread.md), and fills stopped yielding to wallets.
+
 ## One slot in virtual time
 
 `go test ./internal/node/slots -v -run FillsItsSlot -slot-nodes N`: real keepers, servers, uplinks and transports on reference links, with tables as discovery builds them.

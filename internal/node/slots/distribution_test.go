@@ -16,9 +16,9 @@ var (
 	blockSize   = flag.Int("slot-block-size", 1_100_000, "its block size in bytes")
 )
 
-func newRecord(t *testing.T, number, size int) (*record.Record, ledger.Hash) {
-	block := testmesh.NewSegmentedBlock(t, number, size)
-	return record.FromBlock(uint64(number), block, nil), ledger.HashHeader(block.Header)
+func newRecord(t *testing.T, size int) (*record.Record, ledger.Hash) {
+	block := testmesh.NewSegmentedBlock(t, 0, size)
+	return record.FromBlock(0, block, nil), ledger.HashHeader(block.Header)
 }
 
 // spreadBehavior gives percent of the members, evenly spread, the behavior kind.
@@ -48,7 +48,7 @@ func TestBlockFillsItsSlot(t *testing.T) {
 		{"50% forge", forging, 50, 0, 20 * time.Second},
 	} {
 		testmesh.RunSubtest(t, test.name, func(t *testing.T, mesh *testmesh.Mesh) {
-			block, hash := newRecord(t, 0, *blockSize)
+			block, hash := newRecord(t, *blockSize)
 			m := startSlot(t, mesh, *memberCount, block.ID().Position(), spreadBehavior(test.kind, test.percent))
 			m.announceState(hash)
 			time.Sleep(test.ownerDelay)
@@ -91,8 +91,8 @@ func TestBlockFillsItsSlot(t *testing.T) {
 
 func TestReorganizationReplacesBlockInDistribution(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		replaced, replacedHash := newRecord(t, 0, 1_000_000)
-		successor, successorHash := newRecord(t, 0, 300_000)
+		replaced, replacedHash := newRecord(t, 1_000_000)
+		successor, successorHash := newRecord(t, 300_000)
 		m := startSlot(t, mesh, 20, replaced.ID().Position(), spreadBehavior(honest, 0))
 		m.announceState(replacedHash)
 		m.storeAtOwners(replaced)

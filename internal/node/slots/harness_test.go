@@ -139,7 +139,7 @@ func (m *slotMesh) startMember(position uint64, kind behavior, isOwner bool) *me
 	added.uplink = uplink.New(link.Uplink, added.Endpoint, func() []wire.Contact { return nil })
 	added.keeper = slots.New(slots.Node{
 		PublicKey: added.PublicKey,
-		Endpoint: added.Endpoint, Table: added.table, Directory: added.directory, GetState: archive.GetState,
+		Endpoint:  added.Endpoint, Table: added.table, Directory: added.directory, GetState: archive.GetState,
 		IsStored: archive.CanServe, IsOwned: archive.CanServe, GetUplinkRate: added.uplink.GetRate, IsInService: func() bool { return true },
 	})
 	recent := serving.Recent{Headers: headers.New(headers.Node{}), Slots: added.keeper, RefreshPeers: func(...wire.Contact) {}}

@@ -14,7 +14,7 @@ func TestOwnersStartBlockIntoSlotThatCannotFindThem(t *testing.T) {
 	// The block reaches the owners before or after the members learn of its checkpoint.
 	for _, ownerDelay := range []time.Duration{0, 2 * gossipTime} {
 		testmesh.RunSubtest(t, ownerDelay.String(), func(t *testing.T, mesh *testmesh.Mesh) {
-			block, hash := newRecord(t, 0, 100_000)
+			block, hash := newRecord(t, 100_000)
 			m := startSlot(t, mesh, 8, block.ID().Position(), spreadBehavior(honest, 0))
 			for _, isolated := range m.members {
 				for _, owner := range m.owners {
@@ -31,7 +31,7 @@ func TestOwnersStartBlockIntoSlotThatCannotFindThem(t *testing.T) {
 
 func TestSlotNodeAnswersWalletOnceNewBlockArrives(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		block, hash := newRecord(t, 0, 10_000)
+		block, hash := newRecord(t, 10_000)
 		m := startSlot(t, mesh, 1, block.ID().Position(), spreadBehavior(honest, 0))
 		m.announceState(hash)
 		time.Sleep(gossipTime)
@@ -52,7 +52,7 @@ func TestSlotNodeAnswersWalletOnceNewBlockArrives(t *testing.T) {
 
 func TestRefusalsInviteNoCacheWhileSlotFills(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		block, hash := newRecord(t, 0, *blockSize)
+		block, hash := newRecord(t, *blockSize)
 		m := startSlot(t, mesh, 2, block.ID().Position(), spreadBehavior(honest, 0))
 		owner := m.owners[0]
 		countInvitations := func() uint64 {
@@ -75,7 +75,7 @@ func TestRefusalsInviteNoCacheWhileSlotFills(t *testing.T) {
 
 func TestIdleSlotNodeAdmitsMoreCoincidingReadsThanOwner(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		block, hash := newRecord(t, 0, 500_000)
+		block, hash := newRecord(t, 500_000)
 		m := startSlot(t, mesh, 1, block.ID().Position(), spreadBehavior(honest, 0))
 		m.announceState(hash)
 		m.storeAtOwners(block)

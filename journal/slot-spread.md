@@ -1,0 +1,99 @@
+# A new block's first seconds
+
+## Problem
+
+On 50,160 nodes, 66% of the reads of the newest blocks by hash met a refusal, their p99 on `wifi` was 1,538 ms, and cache fills were 0.39 of each verified byte.
+Counters of reads and fills by age (`payload_reads_total`, `cache_fills_total`) attributed this in one run of 4,180 nodes with 30% down:
+
+| Guess | Finding |
+| --- | --- |
+| A few hot holders refuse most reads | Wrong at that size. The busiest 0.6% of the nodes had 3% of the reads and 11% of the refusals, and hardly any had over 13 reads a second |
+| Queues on the uplink | Wrong. Nearly all refusals came from the expected demand of other sessions |
+| The rest of the day causes fills | Wrong. 2% of those requests were refused, and none started a fill |
+| Nodes that still fetch the block | **Right.** 74% of the fills were for unconfirmed blocks, and 24% for the 16 before them. In a block's first 2 s the median read took 1,170 ms, and 87% met a refusal |
+
+The newest block gets 8% of all payload reads from the moment of its checkpoint, when only 17 owners have it. [The slot's fills](slots.md) had been measured without wallets.
+They polled for an owner, and then yielded 24 to 1 to the wallets that were waiting for them. Those wallets were refused, which invited caches, whose fills took precedence too.
+
+## Spreading
+
+A temporary variant of the harness of `TestBlockFillsItsSlot` had `field` links, 30% of the nodes down, and 0.85 reads of 540 kB a second per live node, which is the newest block's share of production.
+The owners got the block 0.4 s after the checkpoint. It had no caches. "Slow" is for how many seconds of a block's life all reads on `wifi` would take over 750 ms. Each row is one run unless stated, and varies by about 0.2 s.
+
+| 300 nodes in the slot | Half; 90% filled, s | Slow, s | Copies sent by the owners |
+| --- | --- | --- | --- |
+| Before | 5.0; 5.2 | 2.4 | 146 |
+| **Each owner announces the block to 3 near nodes of the slot** | 2.7; 3.1 | 0.7 | 76 |
+| And **fills have the priority and the random order of cache fills** | 2.2; 2.6 | 0.8 | 72 |
+| And **5 watches in place of 2** | 1.8; 2.0 | 0.5 | 77 |
+| And **3 of them near** | 1.6; 1.8 | 0.6 | 48 |
+| And **a slot node holds a wallet's request until its first segment** | 1.5; 1.7 | 0.4 | 42 |
+| The same with bulk fills; with interactive ones | 1.8; 2.0, and 1.6; 2.1 | 0.4; 0.6 | 39; 51 |
+| The same with 6 watches, but no announcements | 2.7; 2.9 | 1.8 | 54 |
+| With 4 announcements, 8 runs | 1.3 to 1.7; 1.6 to 1.9 | 0.3 to 0.9 | 27 to 50 |
+
+| 900 nodes, each against the first row | Half; 90% filled, s | Slow, s |
+| --- | --- | --- |
+| 4 announcements; 5 watches, 3 near | 1.9; 2.2 | 0.9 |
+| **8 announcements** | 1.8; 2.0 | 0.7 |
+| Owners refuse wallets while they serve fills; partial holders too | 1.8; 1.9, and 1.9; 2.1 | 0.8; 1.3 |
+| Fills are always admitted | 2.0; 2.2 | 1.0 |
+| That with 8 announcements (2 runs); with 16 | 1.7; 1.9 to 2.0, and 1.7; 1.9 | 0.7 to 0.8; 0.7 |
+| That with 8, and notifications of segments every 8 ms in place of 30 | 1.8; 2.0 | 0.8 |
+| That with 8, and **nearer watches**: 6 of 7; 4 of 4 | 1.5; 1.7, and 1.6; 1.9 | 0.6; 0.6 |
+
+5 near watches of 6 were kept, so that one connects the regions. The variants that are not bold were switches of a few lines, and were not committed.
+[The first design](slots.md#options) chose a pull, because a push needs one anyway. That still holds, but only an owner knows when it has the block.
+
+**What stands in the way.** With 1,500 nodes and the first row's settings, half had the block after 2.2 s, and reads were slow for 1.4 s. A slot of 50,000 nodes has about 2,350.
+One slow second in 12 is 0.7% of all payload reads, so new blocks alone use most of the 1% above a p99. The owners' uplinks carry about 35 copies a second, and each hop takes 3 round trips and a segment.
+Only a block that reaches its slot before its checkpoint would avoid that, and nodes cannot verify one.
+
+## Withholding peers (F693)
+
+With 80% withholding, only the honest fifth drew lots for asking the owners, so a block started at a fifth of the intended rate. A fill without a segment now divides its probability by the share of watched peers that did not offer, up to 8 times.
+
+| `TestBlockFillsItsSlot`, 80% withhold | Runs | The last node: p50; p90; slowest, s | Failures |
+| --- | --- | --- | --- |
+| Before | 300 | 8.0; 16.0; over 30 | 1 |
+| The probability alone | 300 | 5.4; 7.4; 15.5 | 0 |
+| With announcements and 6 watches | 400 | 1.7; 2.0; 7.1 | 0 |
+
+## Invitations
+
+Refusals of a slot's block invite no cache in the 3 s after its checkpoint. The slot is already a swarm, and it needs the same uplinks.
+The first version missed the blocks that a reorganization replaces, which one run showed: fills were 0.2 kB/s per node until one, and 4 kB/s over the whole phase.
+
+Later refusals mostly show reads that coincide at one node. `TestCrowdThatFollowsTheTip -crowd-nodes 160 -crowd-duration 3s -crowd-step 2 -crowd-count 6` shows what each rule costs a real crowd. The figures are the mean p99 of 6 crowds, in s.
+
+| Evidence that a slot lacks uplinks | 72/s of 1.1 MB | 100/s of 550 kB |
+| --- | --- | --- |
+| 3 refused wallets, as before | 1.78 | 1.24 |
+| A quarter of them had been refused before; and at least 2 | 1.91; 1.84 | |
+| **The refused reads would fill 3 uplinks,** since a wallet asks 3 live holders | | 1.24 |
+
+The second rule was added in "Start each new block into its slot from the owners", and removed in "Invite caches for a slot block by the rate of refusals".
+Applied to blocks without a slot, it took `TestBurstForUncachedBlock` from 1.8 s to between 3.1 and 9.0.
+A crowd for the newest block that exceeds its slot now gets caches up to 3 s later. That case was not measured.
+
+## The upload, byte by byte
+
+4,180 nodes with native wallets, after the fault. The rows between nodes are their payload counters with 5% for packet headers.
+
+| Bytes per verified byte | Before | With announcements, first 30 s |
+| --- | --- | --- |
+| The compressed pieces | 1.005 | 1.005 |
+| Their packet headers | 0.05 | 0.05 |
+| Replies, referrals and duplicates of payload fetches | 0.06 | 0.06 |
+| Replies for headers and for blocks that are not yet available | 0.02 | 0.02 |
+| Slots | 0.04 | 0.04 |
+| Cache fills | 0.12 | 0.002 |
+| Repair, with the bridge's new blocks | 0.10 | 0.09 |
+| Near copies, mostly the backlog of a mesh that is minutes old | 0.04 | 0.04 |
+| The rest: probes, gossip and losses | 0.02 | 0.01 |
+| Sum | 1.46 | 1.32 |
+
+Repair and near copies depend on the ledger's size per node and on the mesh's age, and were negligible on 50,160 nodes. Without them, 1.19 remain.
+
+`scenario production` also has pages. One run on 80 nodes had 1.65: 1.18 to clients, 0.16 for [gateways' own fetches](page-tail.md#upload), 0.04 each for slots and near copies, no cache fill, and 0.25 for repair and all other traffic between nodes.
+The first three alone are 1.37, so that scenario cannot reach 1.25 while pages need a second hop.
