@@ -75,6 +75,8 @@ type controller struct {
 	arrivalTime        time.Time
 	train              trainMeter
 	interval, previous interval
+	// maxPeakRate is the highest peakRate of all intervals.
+	maxPeakRate float64
 }
 
 // interval accumulates the arrivals of about half a round trip.
@@ -173,6 +175,7 @@ func (c *controller) observeArrival(now time.Time, size int, delay time.Duration
 	current := &c.interval
 	current.wasIdle, c.arrivalTime = current.wasIdle || now.Sub(c.arrivalTime) > delay+c.computeDuration(size), now
 	current.peakRate = max(current.peakRate, c.train.addArrival(now, size))
+	c.maxPeakRate = max(c.maxPeakRate, current.peakRate)
 	if c.isStarting && current.peakRate > c.rate*rateTolerance {
 		c.rate = current.peakRate
 	}
@@ -206,7 +209,7 @@ func (c *controller) updateRate(arrivalRate float64) {
 		c.headroom = max(c.headroom*7/8-excessDelay, queueTarget)
 	case !c.interval.wasLimiting || c.interval.hasOverflow || c.interval.minDelay > emptyQueueDelay:
 		c.clearCount = 0
-	case arrivalRate*rateTolerance > c.interval.peakRate && arrivalRate < c.rate*minGrowthFactor:
+	case arrivalRate*rateTolerance > c.interval.peakRate && arrivalRate < c.rate*minGrowthFactor && !c.mayHideCapacity():
 		c.headroom = max(c.headroom*7/8, queueTarget) // The link is never idle, so the round trips hide a queue.
 	default:
 		if c.clearCount++; c.clearCount >= minClearCount {
@@ -214,6 +217,12 @@ func (c *controller) updateRate(arrivalRate float64) {
 		}
 	}
 	c.rate = max(c.rate, arrivalRate, c.minRate)
+}
+
+// mayHideCapacity reports whether the rate has fallen so far below the link's peak that a burst is one chunk. Such
+// bursts arrive evenly at any capacity.
+func (c *controller) mayHideCapacity() bool {
+	return c.getBurstSize() == c.chunkSize && 2*c.rate < c.maxPeakRate
 }
 
 // getPeakRate returns the rate of the fastest recent train of datagrams, or 0.
