@@ -39,6 +39,7 @@ Start with [where the time goes](where-the-time-goes.md).
 - [Lookups in a large mesh of one region](single-region-lookups.md)
 - [Finding near holders from round trips](near-referrals.md)
 - [The slowest payloads come from far holders](far-regions.md)
+- [Wallets that all ask the same nodes for a new block](hot-blocks.md)
 - [Moving payloads: datagram ranges, QUIC or TCP](transfer-protocol.md)
 - [The transfer engine](transfer-engine.md)
 - [Credits that the holder paces](paced-credits.md)

@@ -78,3 +78,11 @@ Those have several datagrams. Paced credits keep the queue at its target without
 | **Headroom 8 kB smaller for 2 s after any request of a fetch without a holder** | 2 of 427 | 568 | 329 |
 
 The last applies only beside other downloads, and takes 2 ms of headroom at 30 Mbit/s. A burst takes 19.3 s, against a line time of 15.3. The remaining failures were not traced.
+
+## An estimate that stayed at a quarter of a weak link
+
+3 of about 12,000 fetches of a new block on `weak` took over 20 s in virtual time, after five holders had overflowed the link. The trace showed one credit every 500 ms. It had no rates, so the cause below is the likely one.
+Under 78 kB/s a burst is one chunk. Its peak rate then equals the mean, which the controller takes for a link that is never idle, so the headroom did not grow.
+`TestLowEstimateOfAWeakLinkRecovers` forces such an estimate: 7 of its 10 fetches of 1.1 MB took 9.7 to 13.8 s, where about 6.3 are usual. All now take under 9.
+
+Exempting every such controller made a link of 0.3 Mbit/s with a short buffer receive 1.22 bytes per byte, above its test's limit of 1.2. So the exemption needs an earlier peak of twice the rate.
