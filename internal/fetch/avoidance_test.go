@@ -18,7 +18,7 @@ func TestSenderOfUnknownCheckpointFormatIsAvoidedForTwoMinutes(t *testing.T) {
 		f.addSeeds(1, unverifiable)
 		f.addSeeds(1, f.newHolder())
 		isOffered := func() bool { return slices.Contains(f.ContactCache.FindClosest(f.seeds[0].Position, 2), f.seeds[0]) }
-		f.ContactCache.ReportAnswer(f.seeds[0])
+		f.ReportAnswer(f.seeds[0])
 		testmesh.RequireEqual(t, "offered before the fetch", isOffered(), true)
 		f.requireBlock(wire.PurposeBulk, time.Second)
 		testmesh.RequireEqual(t, "ban", f.IsBanned(f.seeds[0]), false)

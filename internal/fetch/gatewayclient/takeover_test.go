@@ -18,7 +18,7 @@ func TestNearSessionTakesOverFromAFarEntryNodeOnce(t *testing.T) {
 		"far entry node":  {230 * time.Millisecond, slowEntry, secondConnection, 310 * time.Millisecond},
 		"no response yet": {230 * time.Millisecond, scriptedConnection{5, 0, "valid"}, secondConnection, 310 * time.Millisecond},
 		"near entry node": {110 * time.Millisecond, slowEntry, secondConnection, time.Second},
-		"small response": {230 * time.Millisecond, scriptedConnection{5, 10_000, "valid"}, secondConnection, 500 * time.Millisecond},
+		"small response":  {230 * time.Millisecond, scriptedConnection{5, 10_000, "valid"}, secondConnection, 500 * time.Millisecond},
 		// The first session fails at 300 ms. The second one does not cancel the repeated request.
 		"forging sessions": {230 * time.Millisecond, slowEntry, scriptedConnection{1, 1, "forged"}, 1300 * time.Millisecond},
 	} {
