@@ -130,6 +130,12 @@ A first wave adds 3 candidates, up to 12 in 10 minutes. A wallet on a slow link 
 The fourth full request adds about a ninth to the seeds' bytes, by calculation, and no request. It replaces the fallback after a checkpoint, which cost a far wallet a second far round trip.
 The near hedge is in "Hedge with the near contacts of referrals", and the next commit removes it.
 
+**On 4,180 nodes,** one run each, with other changes to the nodes between them and with other regions for the seeds. After a first header, the second fetch was far for 4, 10, 7 and 40% of the wallets in regions A to D.
+The p99 of payloads on `wifi` went from 1,023 to 909 ms, or from 1.78 to 1.58 times its floor's. Region D then had half of the slowest 1%, and its new wallets were no faster: 636 ms at the median for a recent block, against 614.
+
+With real nodes in virtual time (`TestLookupsOnFieldLinks`, 120 nodes, 1,600 wallets, one run for each layout), a first header took 6.3 and 6.8 requests in place of 7.3 and 7.8, and a returning wallet's body 8.2 and 8.5 in place of 7.8 and 7.9.
+Mean latencies of returning wallets fell by 3 to 8%. The seeds sent 8% more bytes.
+
 ## What stands in the way
 
 A new wallet without a seed in its region spends 210 to 270 ms before its first referral. In the smallest region, a bucket often has no live near peer, and a block outside the slots few near holders.
