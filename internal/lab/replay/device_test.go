@@ -44,6 +44,18 @@ func TestFloorCountsRoundTripsAndBytes(t *testing.T) {
 	}
 }
 
+func TestFloorOfRecentHeaderInAPageEndsAtTheGateway(t *testing.T) {
+	page := device{Profile: history.Profile{ClientType: history.TypeBrowser}}
+	page.linkConfig = netsim.MustParse("wifi,rtt=0s,regions=true")
+	for isNew, expected := range map[bool]time.Duration{false: 40 * time.Millisecond, true: 3 * 40 * time.Millisecond} {
+		request := workload.Request{Kind: workload.KindHeader, Number: new(uint64(1))}
+		entry := history.Entry{Request: request, BlockAgeMs: new(60_000.0), IsNewClient: isNew}
+		if floor := page.computeFloor(&entry); floor != expected {
+			t.Errorf("IsNewClient %v: the floor is %s, expected %s", isNew, floor, expected)
+		}
+	}
+}
+
 func TestFloorOfSmallRegionCountsFarOwners(t *testing.T) {
 	const blockCount = 2000
 	phone, counts := device{linkConfig: netsim.Field}, map[time.Duration]float64{}

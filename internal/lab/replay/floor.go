@@ -44,6 +44,9 @@ func (d *device) computeFloor(entry *history.Entry) time.Duration {
 		if accessCount = 1; entry.IsNewClient {
 			accessCount = 3
 		}
+		if ownerCount == 0 {
+			localCount = 0 // The gateway has the answer.
+		}
 		localCount += accessCount
 	}
 	return localCount*d.getLocalRoundTrip() + ownerCount*d.drawOwnerRoundTrip(*entry.Number) +
