@@ -81,7 +81,7 @@ That is also the whole p99 of recent headers. The floor assumes an entry node in
 | --- | --- |
 | `initcwnd 40` on the entry nodes' routes | Measured with 24 new pages and 574 kB. `wifi` went from 2,034 to 1,838 ms at 220 ms, from 1,077 to 927 at 100, and from 487 to 451 at 30. `cellular` went from 1,211 to 1,120, and `weak` from 4,792 to **5,135**. The guide does not recommend it |
 | Ranges from four entry nodes at once | Calculated: 1.2 of 8 round trips, for four lookups |
-| A near session during the first fetch | Calculated: about 1,450 ms in place of 2,000, which is still above the p99. A weak link looks equally far, and would pay 200 ms for the handshakes |
+| A near session during the first fetch | [Built later](#a-near-session-during-the-first-fetch) |
 | The request to all entry nodes, canceled at the first answer | Calculated: one round trip for most new pages, and up to 8 lookups where all are equally far |
 | An entry node in that region | [452 ms in place of 1,066](near-gateways.md#new-pages-miss-1100-ms) for small pieces. The guide asks for it, and the lab's mesh still has none |
 
@@ -159,3 +159,75 @@ Emulated pages avoid failed and stalled holders too. They still demote the gatew
 | Test before | Now |
 | --- | --- |
 | "a changed byte of the stripes or of the referral gives no wrong body, failure or ban" | The same 60 changes, seed and assertions. It disables the two penalties, or only the first change would reach the client |
+
+## A near session during the first fetch
+
+### Where the tail was
+
+A temporary log had every request, list and handshake of each fetch. On 80 nodes with 30% paused midway, and only pages on `wifi`, 6 of 818 payloads took over 780 ms, which is 1.3 times the floor's p99.
+Five were new pages in region D. All other classes but the open pages of D had a p99 of 485 to 691 ms.
+The outage takes both entry nodes of region C in 3 of 28 draws. Then 30% of the new pages are far, and the p99 lies deep among them. That may explain why runs of 480 nodes range from 1,100 to 1,776 ms.
+
+A far page had its first byte after 750 ms, and TCP's slow start took 1,200 more. The first part is three round trips that no page can avoid. A near node can replace the second.
+
+### Designs
+
+New emulated pages in region D fetched recent payloads of about 500 kB from 100 nodes, on 4 cores of a busy host. Cells are medians in ms of 20 or 30 pages, in one run.
+The last two columns are the price on a link that looks equally far. Their noise is about 500 ms.
+
+| Variant | `wifi` | `cellular` | `weak` | `weak` in region A |
+| --- | --- | --- | --- | --- |
+| Before, on the trace of the next row | 1,986 | 2,694 | 6,193 | 4,530 |
+| All three sessions open once a large response from a far entry node has begun. Not kept | 1,449 | 2,370 | **7,657** | 4,198 |
+| Before, on the trace of the next row | 2,053 | 2,896 | 5,709 | 5,005 |
+| **Lists are requested during the handshakes, and one session opens** | 1,195 | 2,173 | 5,538 | 4,245 |
+
+- **The first variant** waited a far round trip for its lists. On `weak` it chose sessions before most distances were known, and nearly all were far. The rest of the canceled response also shared the downlink with its replacement.
+- **A request that is made during a handshake costs no round trip.** At 400 ms a near entry node has answered, and a far one's TLS has not ended, so the lists arrive with the leases.
+- **Nothing tells `weak` from distance that early.** Its round trip of 180 ms equals that from C to B on `wifi`. So the page assumes distance, pays one handshake, and closes the session if that was slow.
+- **Wrong guess:** the referrer's round trip would be known when its list arrives. In half of the pages the list came first, and they dialed a neighbor of the entry node. An entry node's probe can also wait behind its payload. Both now fall back to a third of the elapsed time.
+
+With both entry nodes of C down, the log showed three more causes. They were changed together, so only the first has a figure of its own.
+
+| Cause | Change |
+| --- | --- |
+| The first entry node was down, and the session waited for the second one's first byte | It takes over before that. The median in D went from 1,258 to 1,129 ms, on 17 pages |
+| A round trip of 221 ms from A matched D at 223, and not C at 205 | The estimate loses a tenth, for the access link and the handshakes |
+| Some lists had no node of the page's region | The first of the three lists with a node within 50 ms decides |
+
+### Result
+
+The old and the new client ran alternately against one mesh of 100 nodes, on three traces of 20 payloads a second from pages on `wifi`, a fifth of them new. After 30 s, 31 nodes were paused, with both entry nodes of C and one of A.
+No request failed or was wrong. `scenario production` on 480 nodes was not part of this comparison.
+
+| With 30% down, ms | Requests in a run | Before | After | Floor |
+| --- | --- | --- | --- | --- |
+| All: p50 | 791 to 841 | 340, 322, 328 | 331, 326, 325 | 210 |
+| All: p99 | | 1,887, 2,067, 1,989 | 1,375, 1,229, 1,204 | 536 to 615 |
+| New pages in C: p50 | 28 to 42 | 1,636, 1,642, 1,649 | 1,100, 1,065, 1,085 | |
+| New pages in D: p50 | 7 to 9 | 1,915, 2,316, 1,878 | 1,146, 1,165, 1,080 | |
+| Open pages: p99 | 628 to 672 | 671, 659, 646 | **772, 676, 704** | |
+| Inbound bytes per byte | | 1.13, 1.14, 1.12 | **1.15, 1.15, 1.15** | |
+| Chromium, new pages in D with all nodes up: mean | 8 | 2,069, 1,865, 1,876 | 1,275, 1,196, 1,262 | |
+
+The p99 of open pages rests on 7 requests in each run. The logs of the slowest show no takeover, so the rise may be noise; that was not established.
+A page that changes its source receives 1.6 bytes per byte in place of 1.2, because the proxy's socket buffer still sends much of the canceled response. Its second gateway also fetches the piece again.
+The bundle went from 99.5 to 99.8 kB, after dropping a list of license comments that repeated the full licenses.
+
+### The floor
+
+It counts TCP and TLS for a new page, and no WebTransport handshake, because a relay needs none. That is right. It had one error: a recent header included a round trip from the gateway to another node, which never occurs.
+That floor is now 40 ms on `wifi` in place of 70, and 120 in place of 150 for a new page.
+
+It omits three costs of a new page, and was not raised for them: TCP's slow start, the distance to the nearest live entry node, and the lease check at the third-nearest.
+
+### What stands in the way
+
+- **A recent header's p99 cannot go below 690 ms in the lab's mesh,** against a target of 300. New pages in D are 1% of the pages' requests, and need 3 round trips of 230 ms; the p99 is 728.
+  By calculation, an entry node in D would not suffice. The lease check needs the third-nearest, which takes 510 ms from C, and 690 from D. Three live entry nodes in every region would.
+- **Far new pages still take 1,100 to 1,200 ms for a payload,** against a target of 780: in D, 730 until the list, 100 for the handshake, 45 for its probe, 50 to 100 until the first byte, and the transfer.
+  Without them the p99 above is 716 ms, which is 1.2 times the floor's. Of the 22 slowest afterwards, 9 were new pages that got no near session in time, and 6 were open pages in C that fell back to a far entry node.
+- **Chromium takes 1.6 to 2.1 times a native client's time,** against a target of 1.25. In six runs of about 20 payloads from open pages on `wifi`, the means were 281 to 425 ms against 158 to 270.
+  The median download from holders, of 447 kB, had its referral at 90 ms, its first session at 197, its last byte at 326 and its result at 334. The native client had finished at about 170. So verification is not the cause.
+  Without referrals, three of those runs took 300, 370 and 308 ms in place of 319, 425 and 354. That is still 1.4 to 1.6 times the native client, and would add up to 0.12 to the upload, so referrals stay.
+  By calculation, only a third of each payload from each of the three open sessions meets the target, at about 190 ms. It has the same upload as a relay, and needs gateways that fetch parts. It was not built.
