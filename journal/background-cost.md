@@ -216,7 +216,9 @@ Meshes of under 1,024 nodes keep twice the named peers fresh, because their seed
 An outage used to lower the rank of a peer without a later report by 10 ms. With only the named peers fresh, dead ones would have stayed first, so it now makes them stale. Their renewals bring the reports of their buckets, and so replace as many of the probes that referrals pay for.
 In `TestFirstReferralsAndAnOutageRenewOnlyTheNamedSlotPeers`, no list names a dead peer after at most 96 probes. Before, some did until their buckets' turn.
 On 4,180 nodes, one run with the first three rules had 1.7 probes a second before the fault in place of 2.7, and tables of 501 in place of 756, but 3.6 after it in place of 3.4.
-A slot has one or two buckets there, so its first report made the other queued renewals needless. That is the reason for the last rule. In the 20 s from 10 s after that fault, sending probes took 11% of the nodes' CPU, answering them 4%, and repair's passes 3%.
+In the 20 s from 10 s after that fault, sending probes took 11% of the nodes' CPU, answering them 4%, and repair's passes 3%.
+A slot has one or two buckets there, so its first report makes the other queued renewals needless, which led to the last rule. **That did not explain the figure:** a run with it had 1.6 before the fault and 3.3 to 3.65 after.
+Those are about 150 probes in the 45 s that the load lasted. By the table above, votes and partners are probably most of them, but no run attributed them at that size.
 Keeping the best few peers in place of sorting the slot took one selection from 38 to 9 µs in `BenchmarkLargeTable`, in one run each. It was 4% of the nodes' CPU on 20,000.
 
 **The target of 0.5 is still missed.** By calculation, a settled mesh of 50,000 with 20% hourly churn has 0.65: 0.42 of gossip, 0.11 for the joins, 0.05 for the sample of partners, 0.03 of dial-backs and 0.04 for slots and votes.

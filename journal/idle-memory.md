@@ -120,6 +120,19 @@ One run each of `scenario production --nodes 72 --blocks 200 --block-size 10kB -
 | Without the limit | 81; **101**; **114** | 73 | 0.5 to 0.8% |
 | With it | 79; 90; 91 | 59 | 0.4 to 0.7% |
 
+Peaks come with publishing. `devnet up --nodes 24 --blocks 100 --block-size 1100kB --cap 1GB --link reference` gave these, in alternating runs on 4 shared cores. The first two of each row are from builds with further differences, and had the heap profiler on.
+
+| | Highest `VmHWM`, MB | CPU of all nodes, s |
+| --- | --- | --- |
+| Without the limit | 133, 131, 146, 124 | 37.5, 32.4 |
+| With it | 89, 92, 92, 89 | 38.1, 36.5 |
+| The percentage is also set after each collection | 91, 91 | 40.0, 31.8 |
+
+The guess behind the last row was that a percentage for a small heap inflated the goal in a burst. It gained nothing, and was not committed.
+
+**On 4,180 nodes the limit held under load, but not throughout.** In one run the largest node of each 10 s had 90 to 95 MB, and once 117. Yet 190 nodes had exceeded 100 MB at some time, up to 158, against about 200 MB in a run without the limit.
+Their live heap must then have been 45 to 70 MB. Those meshes import a day of large blocks in 90 s, and a node may receive 32 MB of offers at once and decode them beside its slot and near copies. No profile of such a peak was taken (F740).
+
 **The node with 444 MB was probably an entry node,** and not a seed as first guessed. The run did not record its role.
 
 | One node, in one run each | Resident MB |
