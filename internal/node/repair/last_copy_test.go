@@ -3,6 +3,7 @@ package repair_test
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -92,5 +93,35 @@ func TestRestartedNodeRepairsLastCopyAtOnce(t *testing.T) {
 		if copyCount := testmesh.CountCopies(nodes, history.Records...)[0]; copyCount < network.SavedCopies-1 {
 			t.Errorf("the record has %d copies 20 s after the start, expected at least 7", copyCount)
 		}
+	})
+}
+
+// A receiver stores nothing until its whole batch has arrived.
+func TestLastCopyDoesNotWaitForOtherRecordsOfItsBatch(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		receivers, history := mesh.StartNodes(12, nil), testmesh.NewLedger(t, mesh.Signers, 16, 16, 100_000)
+		holders := mesh.StartNodes(3, func(config *node.Config) { config.UploadLimit = 200_000 })
+		lastCopy, others := history.Records[:1], history.Records[1:]
+		holders[0].StoreRecords(history.State, history.Records...)
+		for _, holder := range holders[1:] {
+			holder.StoreRecords(history.State, others...)
+		}
+		testmesh.WaitUntil(t, time.Minute, "a receiver has a record", func() bool {
+			return slices.Max(testmesh.CountCopies(receivers, history.Records...)) > 0
+		})
+		testmesh.RequireEqual(t, "a receiver has the last copy", testmesh.CountCopies(receivers, lastCopy...)[0] > 0, true)
+		testmesh.RequireEqual(t, "most copies of another record at receivers", slices.Max(testmesh.CountCopies(receivers, others...)), 0)
+		waitForCopies(t, 5*time.Minute, receivers, network.SavedCopies, history.Records...)
+	})
+}
+
+// Sending all of them to each of 6 owners at once takes 30 s.
+func TestConcurrentOffersCarryDifferentLastCopies(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		receivers, history := mesh.StartNodes(12, nil), testmesh.NewLedger(t, mesh.Signers, 32, 32, 60_000)
+		holder := mesh.StartNodes(1, func(config *node.Config) { config.UploadLimit = 500_000 })[0]
+		holder.StoreRecords(history.State, history.Records...)
+		time.Sleep(11 * time.Second) // A new record's first plan is after 10 s.
+		waitForCopies(t, 20*time.Second, receivers, 1, history.Records...)
 	})
 }

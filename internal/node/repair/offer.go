@@ -27,6 +27,9 @@ const (
 	offerTimeSlice = 5 * time.Second
 	// maxPostponement is how long a peer may answer offers with "retry" alone before that counts as declining.
 	maxPostponement = time.Minute
+	// A peer stores nothing until its batch is complete. With maxLastCopyBatchSize, concurrent
+	// offers carry mostly different last copies, and together take as long as one full batch.
+	maxLastCopyBatchSize = replication.MaxBatchSize / maxConcurrentOffers
 	// firstPacedOrder puts paced offers after all others.
 	firstPacedOrder = math.MaxUint8 + 1
 )
@@ -34,9 +37,10 @@ const (
 var errThrottled = errors.New("the node's own upload limit delayed the offer")
 
 // getOfferOrder returns the sort key of a record's offers: unpaced ones first, and then the fewest copies.
+// The former count only known holders, because unasked owners would hide a last copy.
 func (p *page) getOfferOrder(slot int) int {
 	if p.unpaced.hasSlot(slot) {
-		return int(p.records[slot].copyCount)
+		return int(p.records[slot].holderCount)
 	}
 	return firstPacedOrder + int(p.records[slot].copyCount)
 }
@@ -166,21 +170,26 @@ func (r *Repairer) adjustOfferLimit(pace replication.Pace, offerErr error) {
 }
 
 // takeBatch returns the leading records of queue that the peer is still due and
-// that fit one offer, their size, and how much of queue that used.
+// that fit one offer, their size, and how much of queue that used. If the peer is due
+// any last copy of queue, the other records are left to a later task.
 func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replication.Item, size int64, takenCount int) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	hasLastCopy := slices.ContainsFunc(queue, func(distance uint64) bool {
+		neighborhood, offerIndex := r.findOffer(peer, distance)
+		return offerIndex >= 0 && r.isLastCopy(&neighborhood.plan, distance)
+	})
+	sizeLimit := int64(replication.MaxBatchSize)
+	if hasLastCopy {
+		sizeLimit = maxLastCopyBatchSize
+	}
 	for queueIndex, distance := range queue {
 		entries := r.listEntries(distance)
-		neighborhood := r.replanRecord(distance)
-		if len(entries) == 0 || neighborhood == nil {
+		neighborhood, offerIndex := r.findOffer(peer, distance)
+		if len(entries) == 0 || offerIndex < 0 || hasLastCopy && !r.isLastCopy(&neighborhood.plan, distance) {
 			continue
 		}
-		offerIndex := slices.IndexFunc(neighborhood.plan.Offers, func(index int) bool { return neighborhood.partners[index] == peer.partner })
-		if offerIndex < 0 {
-			continue
-		}
-		if len(items) > 0 && (size+entries[0].Size > replication.MaxBatchSize || len(items)+len(entries) > wire.MaxOfferCount) {
+		if len(items) > 0 && (size+entries[0].Size > sizeLimit || len(items)+len(entries) > wire.MaxOfferCount) {
 			return items, size, queueIndex
 		}
 		isSaved, isCovered := r.isSaved(&neighborhood.plan, distance), r.Self.Position^distance^peer.Position <= peer.partner.Status.Radius
@@ -201,6 +210,20 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 		}
 	}
 	return items, size, len(queue)
+}
+
+// findOffer plans the record at distance, and returns the index of peer in the plan's offers, or -1.
+func (r *Repairer) findOffer(peer recipient, distance uint64) (neighborhood *region, offerIndex int) {
+	if neighborhood = r.replanRecord(distance); neighborhood == nil {
+		return nil, -1
+	}
+	isPeer := func(index int) bool { return neighborhood.partners[index] == peer.partner }
+	return neighborhood, slices.IndexFunc(neighborhood.plan.Offers, isPeer)
+}
+
+// isLastCopy reports whether the record at distance has no other known copy than the node's own.
+func (r *Repairer) isLastCopy(plan *placement.Plan, distance uint64) bool {
+	return r.countCopies(plan, distance)-len(plan.Inquiries) < placement.LastCopyGoal
 }
 
 // recordBatch accounts for an answered offer, and returns the holding of the records that the peer postponed.
