@@ -43,5 +43,5 @@ On 4,180 nodes, the slot of the newest block refused 15% of its requests, and th
 | **300 ms while the uplink is under 40% used** | 0.3 to 0.4 | 219 to 222; 356 and 382 |
 | 600 ms | 0.0 | 218 to 221; 356 and 361 |
 
-At this load the higher limit does gain. It applies only to complete copies in a slot, until the node has invited a cache. A read above 150 ms still counts for invitations, so a crowd is noticed as early as before.
-The mean p99 of 6 crowds of 100 reads a second was 1.33 s with it and 1.24 without. One first crowd, at 1.71 s, is most of that difference.
+At this load the higher limit does gain. It applies only to complete copies in a slot, until the block is hot. A read above 150 ms still counts for invitations, so a crowd is noticed as early as before.
+The mean p99 of 6 crowds of 100 reads a second was 1.32 s with it and 1.29 without. On 4,180 nodes, slot nodes then refused 5% of the requests for unconfirmed blocks, and about 1% of the others.

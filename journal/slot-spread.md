@@ -61,20 +61,27 @@ With 80% withholding, only the honest fifth drew lots for asking the owners, so 
 
 ## Invitations
 
-Refusals of a slot's block invite no cache in the 3 s after its checkpoint. The slot is already a swarm, and it needs the same uplinks.
-The first version missed the blocks that a reorganization replaces, which one run showed: fills were 0.2 kB/s per node until one, and 4 kB/s over the whole phase.
+A rule for invitations must ignore reads that coincide at one node, and cost a real crowd nothing. The fills are from one run each on 4,180 nodes, with 30% down.
+The crowds are those of `TestCrowdThatFollowsTheTip -crowd-nodes 160 -crowd-duration 3s -crowd-step 2 -crowd-count 6`, as the mean p99 of 6 in s. That varies by 0.1 s.
 
-Later refusals mostly show reads that coincide at one node. `TestCrowdThatFollowsTheTip -crowd-nodes 160 -crowd-duration 3s -crowd-step 2 -crowd-count 6` shows what each rule costs a real crowd. The figures are the mean p99 of 6 crowds, in s.
+| Evidence that a slot lacks uplinks | Fills, kB/s per node | 72/s of 1.1 MB | 100/s of 550 kB |
+| --- | --- | --- | --- |
+| 3 refused wallets, as before | 15.6, most in a block's first seconds | 1.78 | 1.24 and 1.34 |
+| A quarter of them had been refused before | | 1.91 | |
+| And at least 2 | 0.2 | 1.84 | 1.51 with [the higher limit](idle-refusals.md#the-busiest-slot) |
+| Instead, the refused reads would fill 3 uplinks | 9.0 with the higher limit | | 1.24 |
+| **At least 2 and a quarter, or else 5 wallets at 14 a second** | Not measured | | 1.32 with the higher limit |
 
-| Evidence that a slot lacks uplinks | 72/s of 1.1 MB | 100/s of 550 kB |
-| --- | --- | --- |
-| 3 refused wallets, as before | 1.78 | 1.24 |
-| A quarter of them had been refused before; and at least 2 | 1.91; 1.84 | |
-| **The refused reads would fill 3 uplinks,** since a wallet asks 3 live holders | | 1.24 |
+The rule of 3 uplinks was added in "Invite caches for a slot block by the rate of refusals", and removed in "Tell a crowd in a slot from coinciding reads". Three large reads in a row meet it, which the busiest slot has all the time.
+Waiting for repeated refusals of a block without a slot took `TestBurstForUncachedBlock` from 1.8 s to between 3.1 and 9.0, so those blocks keep the old rule.
 
-The second rule was added in "Start each new block into its slot from the owners", and removed in "Invite caches for a slot block by the rate of refusals".
-Applied to blocks without a slot, it took `TestBurstForUncachedBlock` from 1.8 s to between 3.1 and 9.0.
-A crowd for the newest block that exceeds its slot now gets caches up to 3 s later. That case was not measured.
+**The first 3 s.** A filling slot is already a swarm, and needs the uplinks that caches would take. The first version therefore invited nobody then, which was wrong twice:
+
+- It missed the blocks that a reorganization replaces. One run's fills were 0.2 kB/s until one, and 4 kB/s over the whole phase.
+- A crowd that exceeds the slot waited for 3 s. With 220 reads in 2 s for each new block, the mean p99 of 4 crowds went from 2.5 s to 7.3.
+
+Now a slot node invites in that time after 24 wallets, where it usually refuses 2 or 3, and owners do not. **That crowd takes 2.8 s,** still 0.3 more than before.
+In those 8 crowds, 5 of 1,760 reads ended as "not yet available", against 0 of 880 before. The likely cause is that nodes with the new checkpoint hold their reply, and those without it do not.
 
 ## The upload, byte by byte
 

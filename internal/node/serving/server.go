@@ -216,7 +216,7 @@ func (s *Server) admitRead(reply *wire.GetReply, from requester, request *wire.G
 	// Reads that coincide in an idle slot are faster with one more holder. They still count as demand for caches.
 	demandBacklog := requested.maxBacklog
 	isWalletRead := request.Purpose == wire.PurposeInteractive
-	if isWalletRead && isInSlot && !found.entry.IsPartial() && s.uplink.HasSpareCapacity() && !s.tracker.hasInvited(found.id, time.Now()) {
+	if isWalletRead && isInSlot && !found.entry.IsPartial() && s.uplink.HasSpareCapacity() && !s.tracker.isHot(found.id, time.Now()) {
 		requested.maxBacklog += wire.BusyBacklog
 	}
 	backlog, isAdmitted := s.admission.admitRead(requested, time.Now())

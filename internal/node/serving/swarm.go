@@ -105,8 +105,9 @@ func (s *Server) inviteCaches(found resolution, from requester, request *wire.Ge
 		address: from.address, sendTime: sendTime, waitTime: request.GetWaitTime(),
 		hasSlot: len(s.selectSlotHolders(found, 1)) > 0,
 	}
-	if refused.hasSlot && s.recent.Slots.IsSpreading(found.envelope.Number) {
-		return // Caches would take the uplinks that are filling the slot.
+	refused.isSpreading = refused.hasSlot && s.recent.Slots.IsSpreading(found.envelope.Number)
+	if refused.isSpreading && s.recent.Slots.FindEntry(found.id) == nil {
+		return // An owner gets the wallets of the whole slot until that has filled, and caches would only delay it.
 	}
 	if count := s.tracker.observeRefusal(found.id, refused, time.Now()); count > 0 {
 		s.filler.InvitePeers(ledger.HashHeader(found.entry.Header), s.table.SamplePeers(0, 0, count, time.Now()))

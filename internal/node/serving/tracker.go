@@ -23,9 +23,17 @@ const (
 	hotTimeout     = 500 * time.Millisecond
 	// Each missing uplink earns invitationFactor invitations: some nodes are down, and the swarm must also supply its own fills.
 	invitationFactor = 3
-	// A wallet asks about slotWaveWidth live nodes of a slot, and needs one. Refused reads that would fill fewer uplinks
-	// than that have only coincided at this node.
-	slotWaveWidth = 3
+	// Reads often coincide at one node of a slot while thousands are idle. The slot lacks uplinks only if minWaitingCount
+	// of the refused wallets, and 1/waitingShareDivisor of them, had found no holder before.
+	minWaitingCount     = 2
+	waitingShareDivisor = 4
+	// A sudden crowd shows earlier by its rate: burstWalletCount wallets or more, at most burstInterval apart on average.
+	// That is 4 times the requests that a node of the busiest slot gets.
+	burstWalletCount = 5
+	burstInterval    = 70 * time.Millisecond
+	// While its slot fills, most wallets find no holder, and a node turns about 3 away. The block is then hot only from
+	// spreadingWalletCount on.
+	spreadingWalletCount = 24
 )
 
 // trackedSwarm is what a node knows about the spread of one block.
@@ -36,10 +44,20 @@ type trackedSwarm struct {
 
 // crowd is the refusals since a pause of hotTimeout.
 type crowd struct {
-	// wallets are the first distinct ones.
-	wallets            []netip.AddrPort
+	// wallets are the first distinct ones, of which waitingCount had been refused before.
+	wallets      []netip.AddrPort
+	waitingCount int
+	// hotCount wallets make the block hot.
+	hotCount           int
 	startTime, endTime time.Time
 	invitationCount    int
+}
+
+// exceedsSlot reports whether the refusals show more than a coincidence at this node.
+func (c *crowd) exceedsSlot() bool {
+	count := len(c.wallets)
+	isBurst := count >= burstWalletCount && c.endTime.Sub(c.startTime) <= time.Duration(count-1)*burstInterval
+	return isBurst || c.waitingCount >= max(minWaitingCount, count/waitingShareDivisor)
 }
 
 // refusal is a read that a node has refused to a wallet.
@@ -47,12 +65,11 @@ type refusal struct {
 	address netip.AddrPort
 	// sendTime is that of the payload, and waitTime that of wire.Get.
 	sendTime, waitTime time.Duration
-	// hasSlot is true if a slot keeps the block.
-	hasSlot bool
+	// hasSlot is true if a slot keeps the block, and isSpreading if that is still fetching it.
+	hasSlot, isSpreading bool
 }
 
-// isDemand excludes later refusals, so a wallet causes few copies however long it waits. Those that have waited for a
-// slot to fill were not counted before.
+// isDemand excludes later refusals, so a wallet causes few copies however long it waits.
 func (r refusal) isDemand() bool { return r.waitTime == 0 || r.hasSlot && r.waitTime <= lateWaitTime }
 
 // tracker follows the swarms that a node takes part in. It does no I/O and is safe for concurrent use.
@@ -111,16 +128,23 @@ func (t *tracker) observeRefusal(id content.ID, refused refusal, now time.Time) 
 	defer t.mutex.Unlock()
 	swarm := t.getSwarm(id)
 	if now.Sub(swarm.endTime) > hotTimeout {
-		swarm.crowd = crowd{startTime: now}
+		swarm.crowd = crowd{startTime: now, hotCount: hotWalletCount}
+		if refused.isSpreading {
+			swarm.hotCount = spreadingWalletCount
+		}
 	}
 	if swarm.endTime = now; len(swarm.wallets) < maxMemberCount && !slices.Contains(swarm.wallets, refused.address) {
 		swarm.wallets = append(swarm.wallets, refused.address)
+		if refused.waitTime > 0 {
+			swarm.waitingCount++
+		}
 	}
-	demandSeconds := float64(len(swarm.wallets)) * min(refused.sendTime, hotTimeout).Seconds()
-	uplinkCount := demandSeconds / max(now.Sub(swarm.startTime), horizon).Seconds()
-	if len(swarm.wallets) < hotWalletCount || refused.hasSlot && uplinkCount < slotWaveWidth {
+	walletCount := len(swarm.wallets)
+	if walletCount < swarm.hotCount || refused.hasSlot && !swarm.exceedsSlot() {
 		return 0
 	}
+	demandSeconds := float64(walletCount) * min(refused.sendTime, hotTimeout).Seconds()
+	uplinkCount := demandSeconds / max(now.Sub(swarm.startTime), horizon).Seconds()
 	invitationCount = max(0, min(int(invitationFactor*uplinkCount), maxMemberCount)-swarm.invitationCount)
 	swarm.invitationCount += invitationCount
 	return invitationCount
@@ -130,13 +154,5 @@ func (t *tracker) isHot(id content.ID, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	swarm, exists := t.swarms.Get(id)
-	return exists && len(swarm.wallets) >= hotWalletCount && now.Sub(swarm.endTime) <= hotTimeout
-}
-
-// hasInvited reports whether a crowd for the block id lasts, and has earned invitations.
-func (t *tracker) hasInvited(id content.ID, now time.Time) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	swarm, exists := t.swarms.Get(id)
-	return exists && swarm.invitationCount > 0 && now.Sub(swarm.endTime) <= hotTimeout
+	return exists && len(swarm.wallets) >= swarm.hotCount && now.Sub(swarm.endTime) <= hotTimeout
 }

@@ -30,19 +30,28 @@ func TestInvitationsFollowTheRateOfRefusalsNotTheirTotal(t *testing.T) {
 	}
 }
 
-func TestSlotHolderInvitesOnlyForMoreDemandThanOneWaveCanServe(t *testing.T) {
+func TestSlotHolderInvitesOnlyForBurstsOrWalletsWithoutHolder(t *testing.T) {
+	const slow, fast = 2 * burstInterval, burstInterval / 2
 	for _, test := range []struct {
-		interval, waitTime time.Duration
-		isInviting         bool
+		walletCount, waitingPeriod int
+		interval, waitTime         time.Duration
+		isSpreading, isInviting    bool
 	}{
-		{horizon * 3 / 4, 0, false},
-		{horizon / 4, 0, true},
-		{horizon / 4, lateWaitTime, true},
-		{horizon / 4, 2 * lateWaitTime, false},
+		{250, 10, slow, time.Millisecond, false, false},
+		{250, 2, slow, 2 * lateWaitTime, false, false},
+		{4, 2, slow, time.Millisecond, false, true},
+		{burstWalletCount - 1, 10, fast, 0, false, false},
+		{burstWalletCount, 10, fast, 0, false, true},
+		{spreadingWalletCount - 1, 2, fast, time.Millisecond, true, false},
+		{spreadingWalletCount, 2, fast, time.Millisecond, true, true},
 	} {
 		swarms, invitationCount := newTracker(), 0
-		for walletIndex := range 100 {
-			refused := refusal{newRead(walletIndex, 1, 0).address, horizon, test.waitTime, true}
+		for walletIndex := range test.walletCount {
+			refused := refusal{address: newRead(walletIndex, 1, 0).address, sendTime: horizon, hasSlot: true}
+			refused.isSpreading = test.isSpreading && walletIndex == 0
+			if (walletIndex+1)%test.waitingPeriod == 0 {
+				refused.waitTime = test.waitTime
+			}
 			now := epoch.Add(time.Duration(walletIndex) * test.interval)
 			invitationCount += swarms.observeRefusal(content.ID{}, refused, now)
 		}

@@ -50,13 +50,13 @@ func TestSlotNodeAnswersWalletOnceNewBlockArrives(t *testing.T) {
 	})
 }
 
-func TestRefusalsInviteNoCacheWhileSlotFills(t *testing.T) {
+func TestOwnerInvitesNoCacheWhileSlotFills(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		block, hash := newRecord(t, *blockSize)
 		m := startSlot(t, mesh, 2, block.ID().Position(), spreadBehavior(honest, 0))
 		owner := m.owners[0]
 		countInvitations := func() uint64 {
-			for range 20 {
+			for range 40 {
 				request := &wire.Get{Kind: content.KindBlock, Hash: &hash, WaitMilliseconds: 1}
 				_, err := mesh.StartPeer(testmesh.Script{}).Endpoint.StartMessage(owner.Contact, request, 3000, func([]byte) {})
 				testmesh.RequireNoError(t, err)
