@@ -45,7 +45,10 @@ The owners got the block 0.4 s after the checkpoint. It had no caches. "Slow" is
 5 near watches of 6 were kept, so that one connects the regions. The variants that are not bold were switches of a few lines, and were not committed.
 [The first design](slots.md#options) chose a pull, because a push needs one anyway. That still holds, but only an owner knows when it has the block.
 
-**What stands in the way.** With 1,500 nodes and the first row's settings, half had the block after 2.2 s, and reads were slow for 1.4 s. A slot of 50,000 nodes has about 2,350.
+On 4,180 real nodes, the median read in a block's first 2 s went from 1,170 ms to 715 and 795, in one run each. The p99 of all payloads on `wifi` went from 1,023 to 964 and 909, which is 1.58 times its floor's.
+Those runs also had changes of the client. In the last, half of the slowest 1% were in the region without a seed, and a quarter were new blocks. Of new wallets' reads of committed slot blocks, 2 to 5% met a refusal, which closes F540.
+
+**What stands in the way (F750).** With 1,500 nodes and the first row's settings, half had the block after 2.2 s, and reads were slow for 1.4 s. A slot of 50,000 nodes has about 2,350.
 One slow second in 12 is 0.7% of all payload reads, so new blocks alone use most of the 1% above a p99. The owners' uplinks carry about 35 copies a second, and each hop takes 3 round trips and a segment.
 Only a block that reaches its slot before its checkpoint would avoid that, and nodes cannot verify one.
 
