@@ -1,7 +1,8 @@
 # Queries over stored runs
 
 [Stored runs](stored-runs.md) gave the index all of history. This is the reading side, and what was left of the [first stage](transaction-index.md).
-All scenario figures are single runs on 2 cores of a busy machine, with `field` links, 30% of the nodes down and wallets on `cellular`.
+The [redesign](#the-bytes-of-a-query) at the end replaces some of the choices before it.
+Up to there, all scenario figures are single runs on 2 cores of a busy machine, with `field` links, 30% of the nodes down and wallets on `cellular`.
 
 ## Planning
 
@@ -83,4 +84,101 @@ Stored runs took the bundle to 102.3 kB, above its limit of 100. The curve libra
 | The same after killing 10 nodes and starting 5 of e161c7d in their place | The same results in Go |
 | F605, found by reading: after a suspension, a subscription took its final blocks from the old checkpoint, and ended | `TestSuspendedSubscriptionCatchesUp` failed before the fix |
 
-Not checked: a run of 65,536 blocks on real nodes, a mesh in which a lookup needs three hops, and paging a busy address through a gateway, beyond the SDK's vectors.
+Not checked: a mesh in which a lookup needs three hops, and paging a busy address through a gateway, beyond the SDK's vectors.
+
+## The bytes of a query
+
+The earlier scenario had 30 single blocks, and Ethereum has 70 to 350. With 300, on 112 nodes, a lookup of the last day had a p99 of **4.9 s and 1,033 kB**, three times the calculation.
+A build that counts each datagram showed these means for a new wallet. The ledger had 14 stored runs, and small blocks.
+
+| kB, both directions | Before, 88 single blocks | After, 258 | Cause |
+| --- | --- | --- | --- |
+| Checkpoint | 10 | 10 | |
+| List of runs | 18 | 7 | Padded requests to nodes that had never answered, and several replies of 5 kB |
+| Pages | 47 | 14 | 14 lookups, 69 requests |
+| Single blocks | 40, and over 170 if they were read | 6 | Proofs for every block. The step started after 1 s even while the right item was on its way |
+| Item | 14 | 11 | |
+
+| Change | What it does by itself |
+| --- | --- |
+| **Positions without proofs** (`FindEntries`) | A transaction of the single blocks: p50 266 to 50 kB, and 1.4 to 0.75 s. The first stage rejected this because a miss pays for both. That is 6 kB, because such a request needs no padding, and its reply no header |
+| **The children of a run share the owners of a prefix** | 69 to 24 requests for pages. The others of a group wait for the first, which costs them a round trip. A lost or hidden group now affects 16 runs, and its position is known before the roots are |
+| A race of empty requests before a list | 18 to 7 kB |
+| That race during the fetch of the checkpoint | p50 848 to 709 ms, p99 1,764 to 1,267, in 100 lookups each |
+| The next step after 2 s, not 1 | Not measured alone. Before, over a tenth of the lookups took 230 kB or more, and 1% of their transactions were in the single blocks |
+| A slot's node is found before its buckets are read, and also supplies the runs of depths 256 to 512 | With both, the single blocks of a history take about 200 kB for 260 blocks, against 270 for 90. Interactive reads had also been started 30 ms apart |
+| The rest of a short reply is read in two halves | Not measured alone. In one trace, a slot without an answer had become a chain of lookups of owners, one after another |
+
+The first two rows were measured together, but concern different messages.
+
+### Items of a history
+
+100 transactions, 260 to 280 single blocks of 40 kB, 112 nodes. Each row is 6 to 24 new wallets in one mesh, so differences of 0.3 s are noise.
+
+| Concurrent reads | Hedge delay | Padding | Last 8 interactive | s: p50, worst | kB: p50, worst |
+| --- | --- | --- | --- | --- | --- |
+| 32 | Measured, 145 ms | 3 fragments | Yes | 2.9, 7.1 | 1,137, 1,928 |
+| 32 | Measured | 1 | Yes | 2.7, 3.4 | 1,144, 1,237 |
+| 32 | 300 ms | 3 | Yes | 3.0, 6.0 | 876, 899 |
+| 64 | 300 ms | 3 | Yes | 2.9, 4.9 | 955, 1,080 |
+| 64 | 300 ms | 3 | No | 3.1, 7.5 | 918, 1,256 |
+| 128 | 400 ms | 3 | No | 2.7, 5.0 | 860, 1,028 |
+| 128 | 400 ms | 1 | No | 2.8, 5.8 | 834, 1,148 |
+| **64, and stored items before the list is complete** | **400 ms** | **1** | **No** | 2.5, 5.9 | 833, 1,130 |
+
+32 padded requests took a cellular uplink 150 ms, so nearly every read was hedged, to two near nodes that held nothing. 128 reads would queue 2.5 s on a weak link.
+**Wrong guess:** that less padding saves bytes. In this mesh it only moves them into validations. It stays because in a large mesh nearly every contact is new, which was not measured.
+
+### Results
+
+`scenario index --nodes 112 --block-size 2kB --finality-depth 75`, with about 300 single blocks and ten stored runs. Each column is one run, so old and new did not alternate.
+The first two have `--live-block-size 100kB --fast-blocks 200` on 4 cores. The last has blocks of 1.1 MB, `--fast-blocks 170 --rate 5 --duration 400s`, and 12 cores, which waited for the host 6% of the time.
+
+| p50, p99 or worst | Target | Before | After | After, 1.1 MB |
+| --- | --- | --- | --- | --- |
+| A transaction of the last day, s | 1.5 | 0.82, **4.9** | 0.67, **1.6** | 0.67, 1.34 |
+| kB | 80 | 69, **1,033** | 56, 74 | 57, 77 |
+| 100 transactions, s | 3 | **4.8, 7.4** | **3.0, 4.2** | **3.4, 7.3** |
+| kB | 1,000 | **1,801, 2,222** | 920, **1,072** | **1,187, 1,566** |
+| Watching, MB a day, 5 confirmations; 0 | 40 | | | 29, 34; 30, **50** |
+| From a head to its payment, s, likewise | 3 | 0.35, 0.52; 1.5, **3.7** | | 0.46, 1.6; 1.6, **3.6** |
+
+An idle address took 375 to 400 kB with 300 single blocks. The run before gave 239, but its queries ran for minutes longer, so a stored run had probably replaced most single blocks by then.
+A run with 256 nodes exceeded its timeout during the final check, and gave no figures.
+
+**What stands in the way:**
+
+- **A history** needs a proof of each single block, 1.1 kB of which a third is the signed root. That is 0.33 MB here, and an item takes 8 kB with its two lookups. In this ledger most items are also of the newest blocks, whose slots a bulk read does not use.
+  90 days on 50,000 nodes come to about 1.2 MB by calculation: 0.07 for the stored runs, 0.25 for the single blocks, and 0.9 for the items. Signed runs of 16 blocks would remove most of the second part, and an index that names the block hash one of an item's lookups.
+  The worst times that were traced had a slot whose nodes answered late behind the items' replies, and then items that started only after it.
+- **Watching** is extrapolated from 17 blocks of 4 wallets, so one lookup of 40 kB adds 17 MB a day. The worst wallet was not traced. Without confirmations, a read waits 1 s for the slot, which leaves 2 s for the root, the run and any dead node.
+- **The lookup's margin is small.** Its stored runs here have small blocks, and those of Ethereum add about 0.3 kB to each proof. A mesh of 50,000 nodes adds a hop to each of about four lookups. A wallet with only far nodes needs 6 round trips of 220 ms.
+- **Without slots** (under 64 nodes), over HTTPS and in the SDK, the single blocks are read with proofs as before. On 24 nodes the p99 was 849 kB.
+
+**P3 is violated on free cores too,** and not by the index: the load's p99 was 2,954 ms, and that of its floors 2,913, because 8% of its fetches are on `weak` links. `wifi` had 482 ms against a floor of 500.
+
+A run of 65,536 blocks of 1.2 kB was built, placed and read on 24 node processes, before and after the redesign. All 100 and 300 lookups, and all histories, equaled the scan.
+
+## The main job
+
+`scenario production --nodes 300 --transfers --blocks 768 --fast-blocks 80 --duration 70s` at 02e42da4, on 22 cores, alternately without and with `--index`. A mesh of 112 nodes ran on 10 other cores in all six runs. No fetch failed.
+
+| | Without | With the index |
+| --- | --- | --- |
+| p99 of all fetches, ms | 3,849, 3,842, 3,813 | 3,771, 3,832, 3,841 |
+| p50 | 217, 220, 220 | 217, 218, 216 |
+| Native payload on `wifi`, p99 with 30% down | 820, 758, 742 | 804, 765, 765 |
+| On `cellular` | 1,928, 1,980, 2,061 | 1,975, 1,928, 1,977 |
+| Recent header on `wifi` | 285, 297, 285 | 285, 285, 283 |
+| Node CPU per fetch with 30% down, ms | 16.6, 16.8, 17.5 | 18.6, 19.8, 21.1 |
+| Median node, MB | 65 | 70 to 71 |
+
+The p99 is within 5% in each of these rows. Upload per verified byte rose from 1.51 to 1.54 to between 1.56 and 1.63. No wallet queried the index, so this is the cost of building and keeping it.
+
+## Placement
+
+| Fault | Fix |
+| --- | --- |
+| F683: the page that nodes sample said nothing of its own window | It is placed alone, after all others are saved |
+| F619, F620: a peer that never confirms or stalls was offered pages in every round | It counts as full for twice the longer of the failed offer and its last backoff, up to 30 minutes. In the test, 120 rounds make at most 12 offers. A peer that replies and keeps changing its epoch is not bounded by this |
+| F621: a busy holder counted as a failed proof | The audit asks again for 10 minutes. Waiting without a limit would let one node hide a loss |

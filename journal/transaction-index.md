@@ -79,7 +79,7 @@ The main job, as `scenario tip --transfers --nodes 66 --blocks 8 --rate 25 --dur
 | With the index | 177, 170 | 1,878, 1,672 |
 | Without | 113, 100 | 1,070, 1,665 |
 
-That is not within 5%. Four signers and four slot nodes each compute for 0.22 s just when the crowd arrives, and here they take those cores from all nodes. On their own machines a node has one such run in 192 s. That case needs `scenario production --index` on idle cores.
+That is not within 5%. Four signers and four slot nodes each compute for 0.22 s just when the crowd arrives, and here they take those cores from all nodes. On their own machines a node has one such run in 192 s. On idle cores it [is within 5%](index-queries.md#the-main-job).
 
 With 10 of 20 nodes and one signer at e161c7d, four lookups and histories were right, took 0.1 to 0.9 s, and rejected no reply. The wallet of e161c7d read the new network file.
 
