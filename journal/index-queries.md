@@ -105,8 +105,8 @@ A build that counts each datagram showed these means for a new wallet. The ledge
 | **The children of a run share the owners of a prefix** | 69 to 24 requests for pages. The others of a group wait for the first, which costs them a round trip. A lost or hidden group now affects 16 runs, and its position is known before the roots are |
 | A race of empty requests before a list | 18 to 7 kB |
 | That race during the fetch of the checkpoint | p50 848 to 709 ms, p99 1,764 to 1,267, in 100 lookups each |
-| The next step after 2 s, not 1 | Not measured alone. Before, over a tenth of the lookups took 230 kB or more, and 1% of their transactions were in the single blocks |
-| A slot's node is found before its buckets are read, and also supplies the runs of depths 256 to 512 | With both, the single blocks of a history take about 200 kB for 260 blocks, against 270 for 90. Interactive reads had also been started 30 ms apart |
+| The next step after 2 s, not 1 | Not measured alone. Before, a tenth of the lookups took 230 kB or more, and 1% of their transactions were in the single blocks |
+| A slot's node is found before its buckets are read, and also supplies the runs of depths 256 to 512 | With both, the single blocks of a history take about 200 kB for 260 blocks, against over 200 for 90. Interactive reads had also been started 30 ms apart |
 | The rest of a short reply is read in two halves | Not measured alone. In one trace, a slot without an answer had become a chain of lookups of owners, one after another |
 
 The first two rows were measured together, but concern different messages.
