@@ -43,7 +43,8 @@ func (l *Lookup) knowsLivePeers() bool {
 // directory of departed nodes costs no timeout. Otherwise they join later waves.
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	l.foundSeeds = append(l.foundSeeds, contacts...)
-	if l.isRedirected() && len(contacts) == 1 {
+	isWitness := l.lacksIndependentWitnesses() && len(l.foundSeeds) <= l.countFirstSeeds()
+	if l.isRedirected() && len(contacts) == 1 && !isWitness {
 		return // A further seed would only repeat the redirect.
 	}
 	added := l.addSeedPath(contacts)

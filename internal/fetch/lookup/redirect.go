@@ -9,7 +9,7 @@ import (
 )
 
 // A busy seed names other nodes in place of an answer. That shows no overload of the mesh, and it ends the lookup's
-// requests to the seeds for as long as the search lasts. See journal/seed-load.md.
+// requests to the seeds after the first wave, for as long as the search lasts. See journal/seed-load.md.
 
 // redirectQueryCount requests of a lookup follow redirects without tokens. They replace its first wave.
 const redirectQueryCount = QuorumSize + SparePeerCount
@@ -30,6 +30,8 @@ type redirects struct {
 	named *path
 	// askedCount of redirectQueryCount requests have been sent.
 	askedCount int
+	// independentCount requests have gone to a node of a later list each, so that no seed selects all witnesses.
+	independentCount int
 }
 
 // IsSeed reports whether a SeedsFound event has reported peer.
@@ -47,7 +49,8 @@ func (l *Lookup) handleRedirect(now time.Time, redirect Redirected) {
 	if !l.IsSeed(seed.contact) {
 		return // Any other peer could use up the free requests with a list of silent nodes.
 	}
-	if !slices.Contains(l.search.paths, l.redirects.named) {
+	isFirstList := !slices.Contains(l.search.paths, l.redirects.named)
+	if isFirstList {
 		l.redirects.named = l.search.addPath(nil)
 		l.spareSeeds.candidates = nil
 	}
@@ -64,10 +67,20 @@ func (l *Lookup) handleRedirect(now time.Time, redirect Redirected) {
 	}
 	wave := l.search.takeSeveral(l.redirects.named, l.countRedirectQueries())
 	l.redirects.askedCount += len(wave)
+	if !isFirstList && l.lacksIndependentWitnesses() {
+		independent := l.search.takeSeveral(l.search.addPath(redirect.Contacts), 1)
+		l.redirects.independentCount += len(independent)
+		wave = append(wave, independent...)
+	}
 	if l.askPeers(now, wave, transport.CauseReferral); len(wave) > 0 && !l.hasAnswer {
 		// The nodes of a list are in any region.
 		l.search.nextWaveTime = now.Add(l.config.Memory.GetHedgeDelay() + FarSeedDelay*3/4)
 	}
+}
+
+// lacksIndependentWitnesses reports whether the quorum still needs peers that the first list has not named.
+func (l *Lookup) lacksIndependentWitnesses() bool {
+	return l.config.NeedsQuorum && !l.verdict.hasWitnesses() && l.redirects.independentCount < SparePeerCount
 }
 
 // countRedirectQueries returns how many named nodes to ask after a redirect.

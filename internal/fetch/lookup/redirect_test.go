@@ -18,7 +18,7 @@ func newRedirect(query *Query, firstCell int) Redirected {
 	return redirect
 }
 
-func TestOneRedirectTakesANewWalletAwayFromTheSeeds(t *testing.T) {
+func TestRedirectsTakeANewWalletAwayFromTheSeeds(t *testing.T) {
 	for _, kind := range []content.Kind{content.KindHeader, content.KindBody} {
 		tested, queries, askTime := startSeedLookup(kind, 40*time.Millisecond)
 		now := askTime.Add(50 * time.Millisecond)
@@ -26,15 +26,19 @@ func TestOneRedirectTakesANewWalletAwayFromTheSeeds(t *testing.T) {
 		cells, _ := listAskedCells(tested, now, newRedirect(queries[1], 20))
 		requireCells(t, "first redirect", cells, 20, 21, 22, 23, 24)
 		cells, _ = listAskedCells(tested, now, newRedirect(queries[2], 30))
-		requireCells(t, "second redirect", cells)
+		requireCells(t, "second redirect", cells, 30)
 		cells, _ = listAskedCells(tested, now, SeedsFound{[]wire.Contact{newContact(4)}})
+		requireCells(t, "seed before the third redirect", cells, 4)
+		cells, _ = listAskedCells(tested, now, newRedirect(tested.queries[len(tested.queries)-1], 40))
+		requireCells(t, "third redirect", cells, 40)
+		cells, _ = listAskedCells(tested, now, SeedsFound{[]wire.Contact{newContact(5)}})
 		requireCells(t, "late seed", cells)
 		if tested.IsOverloaded(now) {
 			t.Error("IsOverloaded is true, expected false after the refusals of seeds alone")
 		}
 		_, dueTime := tested.Step(now, Timeout{})
-		if cells, _ = listAskedCells(tested, dueTime, Timeout{}); len(cells) < 3 || !slices.Equal(cells[:3], []uint8{25, 30, 31}) {
-			t.Errorf("the hedge asked the cells %v, expected 25, 30 and 31 first", cells)
+		if cells, _ = listAskedCells(tested, dueTime, Timeout{}); len(cells) < 3 || !slices.Equal(cells[:3], []uint8{25, 31, 32}) {
+			t.Errorf("the hedge asked the cells %v, expected 25, 31 and 32 first", cells)
 		}
 	}
 }

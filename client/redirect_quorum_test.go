@@ -1,0 +1,71 @@
+package client_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/content"
+	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
+	"github.com/nuvola-mesh/nuvola/network"
+)
+
+// The first seed to answer names only nodes that replay a replaced block. They are slower than all honest nodes.
+func TestOneRedirectDoesNotSelectAllWitnesses(t *testing.T) {
+	const honestCount, replayerCount, honestSeedCount = 7, 6, 7
+	for name, test := range map[string]struct {
+		resolveDelay time.Duration
+		areSeedsBusy bool
+	}{
+		"other seeds resolve later": {resolveDelay: 2 * testmesh.RoundTrip},
+		"other seeds redirect too":  {resolveDelay: testmesh.RoundTrip / 4, areSeedsBusy: true},
+	} {
+		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes := mesh.StartNodes(honestCount+replayerCount, nil)
+			honest, replayers := nodes[:honestCount], nodes[honestCount:]
+			isIn := func(side []*testmesh.Node, address netip.AddrPort) bool {
+				return slices.ContainsFunc(side, func(n *testmesh.Node) bool { return n.Address == address })
+			}
+			mesh.SetFilter(func(datagram testmesh.Datagram) bool {
+				return !isIn(nodes, datagram.From) || !isIn(nodes, datagram.To) ||
+					isIn(honest, datagram.From) == isIn(honest, datagram.To)
+			})
+			publishPendingChain(t, mesh, replayers, 100, 100, 101)
+			_, expectedHash := publishPendingChain(t, mesh, honest, 100, 100, 100)
+			for _, replayer := range replayers {
+				mesh.SetLink(replayer.Address.Addr(), netsim.Config{RTT: 2 * farRoundTrip})
+			}
+			var contacts []wire.Contact
+			for _, listed := range nodes {
+				contacts = append(contacts, listed.Contact)
+			}
+			mesh.Config.Seeds = []network.Seed{startRedirectingSeed(t, mesh, contacts[honestCount:])}
+			resolver := delayedResolver{addresses: map[string]netip.Addr{}, delay: test.resolveDelay}
+			for index := range honestSeedCount {
+				seed := network.Bootnode{PublicKey: honest[index].PublicKey, Address: honest[index].Address}.ConvertToSeed()
+				if test.areSeedsBusy {
+					seed = startRedirectingSeed(t, mesh, contacts[:honestCount])
+				}
+				host := fmt.Sprintf("seed-%d.test", index)
+				resolver.addresses[host] = netip.MustParseAddr(seed.Host)
+				seed.Host = host
+				mesh.Config.Seeds = append(mesh.Config.Seeds, seed)
+			}
+			ageBootnodes(mesh)
+			for _, kind := range []content.Kind{content.KindHeader, content.KindBody} {
+				for clientIndex := range newClientCount {
+					wallet := newClient(t, mesh, client.Options{Resolver: resolver})
+					piece, err := wallet.Fetch(t.Context(), kind, content.ByNumber(2))
+					if err != nil || piece.Hash != expectedHash {
+						t.Errorf("client %d: the %v of block 2 is not that of the replacement, error %v", clientIndex, kind, err)
+					}
+				}
+			}
+		})
+	}
+}
