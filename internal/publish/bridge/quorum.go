@@ -15,7 +15,7 @@ import (
 const maxMinorityPercent = 50
 
 // The nodes' reports never lower the known size, and raise it to at most maxReportFactor times the reached count.
-// That denies the poll a quorum, and only a third of the mesh can stop the bridge for good with false reports.
+// That denies the poll a quorum, and false reports stop the bridge for good only if a quarter of the mesh sends them.
 const maxReportFactor = 3
 
 // quorumRule judges polls.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/nuvola-mesh/nuvola/internal/cli/units"
 	"github.com/nuvola-mesh/nuvola/internal/history/source/synthetic"
+	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
 )
 
 const longUptime = 9 * 3600
@@ -119,6 +120,21 @@ func TestStartingBridgeHeedsReportsUntilItHasAQuorum(t *testing.T) {
 		time.Sleep(time.Minute)
 		f.setReports(70, 70, longUptime, 0)
 		f.followSource(20 * time.Minute)
+		assertCutOff(t, b, 0)
+	})
+}
+
+// The bridge stored a size of 20 while its clock was a day ahead. It now reaches 20 of 100.
+func TestStoredSizeWithAFutureTimeDoesNotOverruleTheNetworkFile(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		f := newReportingFixture(t, 100)
+		file, err := loadSizeFile(f.config.DataDirectory)
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireNoError(t, file.saveSize(meshSize{knownCount: 20, validTime: time.Now().Add(24 * time.Hour)}))
+		f.setReports(20, 20, longUptime, longUptime)
+		f.config.Last = units.NoLastBlock
+		b, _ := f.startBridge(time.Hour)
+		f.followSource(2 * time.Minute)
 		assertCutOff(t, b, 0)
 	})
 }

@@ -36,6 +36,9 @@ func loadSizeFile(directory string) (*sizeFile, error) {
 	if _, err := readDocument(path, &document, &document.Version); err != nil {
 		return nil, fmt.Errorf("read %s (delete it to measure the mesh again): %w", path, err)
 	}
+	if document.ValidTime.After(time.Now()) {
+		document.ValidTime = time.Time{} // The clock was set back, so the age of the size is unknown.
+	}
 	return &sizeFile{path, document}, nil
 }
 
