@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/nuvola-mesh/nuvola/client"
+	"github.com/nuvola-mesh/nuvola/commitment/commitmenttest"
 	"github.com/nuvola-mesh/nuvola/content"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/netsim"
@@ -63,6 +64,35 @@ func TestOneRedirectDoesNotSelectAllWitnesses(t *testing.T) {
 					piece, err := wallet.Fetch(t.Context(), kind, content.ByNumber(2))
 					if err != nil || piece.Hash != expectedHash {
 						t.Errorf("client %d: the %v of block 2 is not that of the replacement, error %v", clientIndex, kind, err)
+					}
+				}
+			}
+		})
+	}
+}
+
+// The block needs no quorum. The first seed names departed nodes, and the first silentCount others are down.
+func TestRedirectToDepartedNodesDoesNotHideTheOtherSeeds(t *testing.T) {
+	for _, silentCount := range []int{0, 5} {
+		testmesh.RunSubtest(t, fmt.Sprint(silentCount, " silent seeds"), func(t *testing.T, mesh *testmesh.Mesh) {
+			nodes, history := mesh.StartHolders(7, 4, 30_000)
+			mesh.Config.Lease = mesh.Signers.Renew(history.Hashes, commitmenttest.DefaultExpiry).Network.Lease
+			mesh.Config.Seeds = []network.Seed{startRedirectingSeed(t, mesh, testmesh.GenerateContacts(6))}
+			resolver := delayedResolver{addresses: map[string]netip.Addr{}, delay: 2 * testmesh.RoundTrip}
+			for index, listed := range nodes {
+				seed := network.Seed{PublicKey: listed.PublicKey, Host: fmt.Sprintf("seed-%d.test", index), Port: listed.Address.Port()}
+				resolver.addresses[seed.Host] = listed.Address.Addr()
+				mesh.Config.Seeds = append(mesh.Config.Seeds, seed)
+			}
+			for _, silent := range nodes[:silentCount] {
+				silent.Stop()
+			}
+			ageBootnodes(mesh)
+			for _, kind := range []content.Kind{content.KindHeader, content.KindBody} {
+				for range newClientCount {
+					wallet := newClient(t, mesh, client.Options{Resolver: resolver})
+					if elapsed := measureFetch(t, wallet, kind, content.ByNumber(1)); elapsed > 2*time.Second {
+						t.Errorf("the %v took %v, expected at most 2s", kind, elapsed)
 					}
 				}
 			}

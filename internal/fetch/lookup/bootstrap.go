@@ -43,9 +43,13 @@ func (l *Lookup) knowsLivePeers() bool {
 // directory of departed nodes costs no timeout. Otherwise they join later waves.
 func (l *Lookup) addFoundSeeds(now time.Time, contacts []wire.Contact) {
 	l.foundSeeds = append(l.foundSeeds, contacts...)
-	isWitness := l.lacksIndependentWitnesses() && len(l.foundSeeds) <= l.countFirstSeeds()
-	if l.isRedirected() && len(contacts) == 1 && !isWitness {
-		return // A further seed would only repeat the redirect.
+	isNeeded := l.needsIndependentPeers() && len(l.foundSeeds) <= l.countFirstSeeds()
+	if l.isRedirected() && len(contacts) == 1 && !isNeeded {
+		// A further seed would only repeat the redirect. The token is for the case that the named nodes are silent.
+		if len(l.foundSeeds) <= shortListLength {
+			l.allowance.AddTokens(1)
+		}
+		return
 	}
 	added := l.addSeedPath(contacts)
 	if l.isRefused() {

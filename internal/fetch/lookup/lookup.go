@@ -325,8 +325,8 @@ func (l *Lookup) takeWave(now time.Time) []*candidate {
 	if l.startedRound = l.round; isRoundStart {
 		l.allowance.RenewTokens()
 	}
-	if l.startsFromSeeds() && !l.hasAnswer && l.round == 0 && l.search.waveCount > 0 {
-		l.search.followed = cmp.Or(l.redirects.named, l.spareSeeds) // They are likelier to be live than bootnodes.
+	if seeds := l.selectSeedPath(); l.startsFromSeeds() && !l.hasAnswer && l.round == 0 && l.search.waveCount > 0 {
+		l.search.followed = seeds // They are likelier to be live than bootnodes.
 	}
 	wave := l.search.takeWave(now, max(l.config.Memory.GetHedgeDelay(), l.config.MinHedgeDelay), due)
 	if redirect := l.search.redirect; isRoundStart && l.round <= maxBusyRounds && redirect != nil && redirect.findUnasked() != nil {

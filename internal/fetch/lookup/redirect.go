@@ -9,7 +9,7 @@ import (
 )
 
 // A busy seed names other nodes in place of an answer. That shows no overload of the mesh, and it ends the lookup's
-// requests to the seeds after the first wave, for as long as the search lasts. See journal/seed-load.md.
+// requests to the seeds after the first wave, until it has asked all named nodes. See journal/seed-load.md.
 
 // redirectQueryCount requests of a lookup follow redirects without tokens. They replace its first wave.
 const redirectQueryCount = QuorumSize + SparePeerCount
@@ -67,7 +67,7 @@ func (l *Lookup) handleRedirect(now time.Time, redirect Redirected) {
 	}
 	wave := l.search.takeSeveral(l.redirects.named, l.countRedirectQueries())
 	l.redirects.askedCount += len(wave)
-	if !isFirstList && l.lacksIndependentWitnesses() {
+	if !isFirstList && l.needsIndependentPeers() {
 		independent := l.search.takeSeveral(l.search.addPath(redirect.Contacts), 1)
 		l.redirects.independentCount += len(independent)
 		wave = append(wave, independent...)
@@ -78,9 +78,22 @@ func (l *Lookup) handleRedirect(now time.Time, redirect Redirected) {
 	}
 }
 
-// lacksIndependentWitnesses reports whether the quorum still needs peers that the first list has not named.
-func (l *Lookup) lacksIndependentWitnesses() bool {
-	return l.config.NeedsQuorum && !l.verdict.hasWitnesses() && l.redirects.independentCount < SparePeerCount
+// needsIndependentPeers reports whether the first answer or the quorum still rests on the first list alone.
+func (l *Lookup) needsIndependentPeers() bool {
+	lacksAnswers := !l.hasAnswer || l.config.NeedsQuorum && !l.verdict.hasWitnesses()
+	return lacksAnswers && l.redirects.independentCount < SparePeerCount
+}
+
+// selectSeedPath returns the nodes that redirects have named, and the seeds once all of those have been asked.
+func (l *Lookup) selectSeedPath() *path {
+	if !l.isRedirected() {
+		return l.spareSeeds
+	}
+	if l.redirects.named.findUnasked() != nil {
+		return l.redirects.named
+	}
+	l.search.addCandidates(l.spareSeeds, l.foundSeeds)
+	return l.spareSeeds
 }
 
 // countRedirectQueries returns how many named nodes to ask after a redirect.
