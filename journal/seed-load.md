@@ -59,9 +59,9 @@ Such a burst sends each seed 20,000 requests a second. That leaves 50 µs and 62
 
 | Answer of a busy seed | Verdict |
 | --- | --- |
-| A sealed reply with a few contacts | Released wallets understand it. But X25519 alone took 68 µs in the profile below, so one core could not answer the burst. Not built |
+| A sealed reply with a few contacts | Released wallets understand it. But X25519 alone took about 50 µs in a flooded seed, so one core could not answer the burst. Not built |
 | A refusal with contacts in the clear | Anybody on the path could name the 3 nodes of a wallet's quorum. Not built |
-| A refusal with a signature for each request | It cannot be replayed, but signing costs about as much as all else for that request. Not built |
+| A refusal with a signature for each request | It cannot be replayed, but by estimate signing doubles the cost of the request. Not built |
 | **A refusal with a signed list that serves 16 requests** | Kept. It takes about 365 bytes on the link |
 
 The shedder waits 2 s before it refuses, because a refusal can cost a fetch. A redirect costs one round trip, so a seed decides from the present length of its queues.
