@@ -137,7 +137,7 @@ The virtual machine waited 90 to 310 s for its host's cores in each run, and was
 **The target is missed.** The peak rose by half, and at 12 times that peak the mesh keeps 43 to 50% of its fetches and 47 to 51% of its bytes, against 70 and 50%.
 The last failure came 19 s after the overload, where it came after 23 to 25 s. HTTP requests fell from 364-810 per second to under 30.
 
-**At the capacity, shedding can lose.** In the first level, 20 to 30% failed where 4% had, at a p99 of 6 to 8 s. Background work delays the host there, and refusing wallets does not shorten that delay.
+**At the capacity, shedding can lose.** In the first level, 20 to 30% failed where 4% had, at a p99 of 6 to 8 s. Background work delays the host there, and refusing wallets does not shorten that delay. [Repair now yields first](#background-work-yields-first-f550).
 Two earlier pairs, before a late request stopped getting a refusal, had the opposite sign and a tie. Their clients lagged by seconds in the last level, which is omitted.
 
 | Nodes; share of a core | Offered per second | Failed before; after, % | Verified before; after |
@@ -151,6 +151,42 @@ In a profile at 3,600 shed requests per second, shedding had about a fifth of th
 
 A socket filter that drops two thirds of the initial requests in the kernel was tried with a fixed share, and not kept. At 512 fetches/s on 32 nodes it cut a fetch from 25 to 15 requests, but verified 34 against 30 per second, and the same bytes.
 More needs a narrower first wave, or a lookup that spreads new clients over more nodes.
+
+### Background work yields first (F550)
+
+At the capacity, the time that shedding freed went to repair, which was still raising the new ledger's records from 8 copies to their target. Received offers were 11% of the nodes' CPU in such a level.
+The delay stayed, so shedding went on. Inquiries already slowed down from a delay of 63 ms, but offers did not at all.
+A node whose requests wait over 25 ms now starts one offer of saved records a minute. Offers of a record with fewer than 8 copies, of an endangered one and of a hand-off are unchanged.
+
+Ten variants ran `scenario goodput --nodes 32 --blocks 200 --rate 20 --core-share 0.25 --levels 4.5,5.5,7,14,50 --level-duration 16s --warm-up 15s` 3 times each, five at once on 6 of 32 idle cores.
+They were switches in a copy of the code. "Yielding" there stopped those offers entirely. All but the first have the seeds' [redirects](seed-load.md#redirects), unless they say otherwise.
+About a sixth of the offered fetches are for blocks that do not exist yet, and count as neither failed nor verified.
+
+| Variant | Failed at 90, 103 and 138 per second, % | Verified at 138 | At 284 | At 1,007 | Last failure after it, s |
+| --- | --- | --- | --- | --- | --- |
+| No shedding and no redirects | 0, 17, 55; 0, 0, 5; 0, 0, 11 | 59; 90; 88 | 48; 91; 82 | 6; 26; 18 | 20 |
+| Shedding, as before | 13, 48, 31; 0, 0, 0; 0, 0, 14 | 82; 123; 105 | 60; 77; 61 | 63; 77; 82 | 9 to 10 |
+| **Yielding (kept)** | 0, 0, 9; 0, 0, 1; 0, 0, 0 | 107; 105; 111 | 57; 87; 79 | 53; 93; 71 | 8 to 14 |
+| Yielding, and a target of 50 ms | 0, 1, 4; 0, 0, 0; 0, 0, 0 | 105; 110; 129 | 53; 106; 81 | 63; 87; 93 | 7 to 10 |
+| Yielding, and 100 ms | 0, 25, 16; 0, 0, 0; 0, 0, 0 | 87; 114; 113 | 64; 85; 82 | 71; 94; 107 | 8 to 9 |
+| 50 ms, no redirects | 0, 0, 4; 0, 23, 10; 0, 0, 30 | 101; 100; 71 | 136; 120; 72 | 62; 55; 42 | 16 to 18 |
+| 50 ms, every refusal sent | None | 110; 108; 120 | 110; 94; 55 | 75; 58; 68 | 7 to 10 |
+| 50 ms, a start after 5 s, less preference for new fetches | 0, 0, 0; 0, 34, 5; 0, 0, 0 | 113; 117; 114 | 99; 101; 58 | 67; 84; 69 | 3 to 9 |
+| 50 ms, every node a bootnode | 0, 0, 0; 0, 5, 0; 0, 0, 0 | 112; 117; 104 | 128; 76; 80 | 47; 21; 35 | 3 to 7 |
+| The same, no redirects, every refusal sent | 0, 0, 0; 0, 1, 0; 0, 0, 10 | 105; 111; 92 | 100; 104; 60 | 10; 17; 17 | 2 to 6 |
+
+The runs of one variant differ by more than most variants do. A target of 50 ms was not kept, because requests of admitted fetches then reach the queue's limit: `TestOverloadedNodeShedsOnlyInitialRequestsAndTheOldestFirst` lost 115 of 400.
+The committed rule ran 3 times beside a mesh without shedding, on a busy host with a share of 0.22, at 64, 82 and 98 fetches/s. Neither had 1% of failures in any level. At 82, it verified 73 to 82 per second against 70 to 77.
+
+**The target at 10 times is not shown.** At 9 times its peak, the kept variant had 50, 88 and 64% of the fetches, and 54, 91 and 79% of the bytes. The committed rule had 78 and 90% at 10.5 times in one run on the busy host.
+In another, that host left it a capacity under the first level, and 31% failed there. The generators lagged by 0.6 to 2.8 s at p99 in all of those last levels, above the scenario's limit.
+
+- **The goodput is as low at 2.5 times as at 9.** The likely cause is that a node there still wakes up for each request that it sheds. That was not traced.
+- **A wrong guess:** that starved bootnodes, whose silence brings more requests, were the limit. With the load spread over all nodes, they read all 17 requests of each fetch, 14,000 a second, and that took the whole core. Starved bootnodes let the kernel drop a third for free.
+- So the limit is the first waves of a refused fetch: up to 9 requests for a new wallet, and 5 more after a redirect. Those are what make a fetch fast with 30% of the nodes down.
+- In a profile at 10 times, the Go runtime's monitor thread took 19%, and accepting and closing the connections of entry nodes 11%.
+
+Requests for index pages were never marked as initial, and so went before every new fetch. They now are, unless a node has answered their search, or the same reader within the second before it. A refusal counts there as a busy reply.
 
 ### A full uplink
 
@@ -169,6 +205,10 @@ More needs a narrower first wave, or a lookup that spreads new clients over more
 
 On 4,180 nodes with production's traffic, 40 to 56% of the slot payloads met a refusal while uplinks were 4% used. That share alone could then start shedding, and a refused fetch would wait for a backoff in place of following a busy reply's alternatives.
 The utilization prevents that, and costs this test its gain: its mean has a half-life of 8 s, and a new node without a limit assumes 20 Mbit/s.
+
+A later trace showed why. The overload takes 7 s to bring that mean to 40%, so about 400 fetches are admitted, and compete with the later ones until their timeouts.
+Without the condition, 2 to 5 failed in 4 runs, and 1 to 5 with four times the uplink's delay, against 13 to 16 with it. Most of those start in the first second, and a node cannot tell them from the overload's last fetches, of which over half must fail.
+Traffic between the nodes took a further sixth of the uplinks. A faster mean was not built: it could not reach 0, and would let the owners of a new block shed.
 
 `scenario goodput --nodes 20 --blocks 200 --link reference,uplink=1Mbit` on real processes, one run each:
 
