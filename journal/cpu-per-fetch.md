@@ -520,3 +520,29 @@ The nodes' profile has only 2,505 samples. The last row is the machines' own cou
 The roofline is the bare exchange between mostly idle processes: 0.7 ms for each of 10 requests, and 0.4 for the bytes. With one request it would be 1.1 ms.
 **For `peak`, 8 such exchanges take 5.6 ms, which is above its target of 4.2.** It needs fewer requests, and those [cost 117 ms at the p99](#fewer-messages). On 100 nodes it took 5.0 + 3.3 ms.
 In `production`, a third of the fetches are those of pages, which add QUIC, TLS, a proxy and TCP through a TUN device. They take over half of the clients' time, in code that a real page does not run.
+
+## The last profile
+
+**Both targets are missed, and no change was made for them.** One run each of `peak --nodes 100 --blocks 600 --churn 20% --duration 50s`, and of `production --nodes 64 --blocks 256 --empty-blocks 0 --fast-blocks 32 --duration 80s --churn 0`,
+ran on 4 cores of a busy host. `perf record -g` took about 13,000 samples of the node processes in 20 s. Each sample counts in one row, and system calls count before their callers.
+
+| Nodes, % | `peak` | `production` |
+| --- | --- | --- |
+| The scheduler, the network poller and the monitor thread | 19.3 | 17.7 |
+| `sendmsg` and `recvmsg` | 12.7 | 9.5 |
+| The link emulator's timer, without its writes | 5.3 | 1.7 |
+| Handshakes and decryption | 7.2 | 2.2 |
+| The rest of the datagram transport, and the uplink | 16.5 | 14.0 |
+| Serving and reading records | 15.6 | 8.0 |
+| QUIC, TLS, HTTP and the gateway | 2.1 | 20.9 |
+| Repair, offers, near copies, slots and fills | 7.2 | 10.9 |
+| Probes | 4.2 | 0.8 |
+| Garbage collection and stack growth | 4.7 | 11.2 |
+| Other | 5.2 | 3.2 |
+| **Nodes; clients, ms per fetch** | **3.5; 2.4** | **14.3; 17.4** |
+
+Apart from the system calls and X25519, no function of the product has over 1.4%, with the library code that it calls. Allocation is 9 to 10% in all, and its largest site in the product 0.4% of `production`.
+In `production` the clients alone exceed the target of 17 ms, and in `peak` the nodes would have to halve. Meshes of this size also store each block on more of their nodes than production does.
+
+Alternating runs of that `peak` for 30 s, in which the fault weighs more, show no change over this round's last commits: 6.9, 7.9 and 7.1 ms at 02e42da4, and 7.9, 7.6 and 7.3 at ac7b4acc.
+The one large saving concerns only [a seed with a full queue](seed-load.md#redirects), where the uplink's scheduler took 235 µs for each request.

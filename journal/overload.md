@@ -85,7 +85,7 @@ A devnet's first 12 nodes are entry nodes, and its first quarter are bootnodes. 
 
 ### Design
 
-A fetch marks its requests as *initial* until any node has answered it. An overloaded node sheds only those, before the key agreement, and tells the client with 18 unauthenticated bytes. [The manual](../docs/architecture.md#overload) has the rules.
+A fetch marks its requests as *initial* until any node has answered it. An overloaded node sheds only those, before the key agreement, and tells the client with 18 unauthenticated bytes. [The manual](../docs/serving.md#overload) has the rules.
 
 A random priority that all nodes share for a whole fetch had been tried, without success. It admits the whole first wave of a lucky fetch, and nothing protects its later requests at a node with another threshold.
 One bit does both better: any one answer admits the fetch everywhere, and it costs one first request in place of five.

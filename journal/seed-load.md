@@ -84,6 +84,9 @@ These are alternating runs of `--nodes 64 --rate 300 --blocks 300`, a hundredth 
 
 The second column has other changes of the wallet too. **The seed's half alone made it worse:** with wallets that took a redirect for a refusal with a ratio of 0, and so retried every 0.3 s, 5,252 of 8,916 fetches failed in one run. No release has such wallets.
 
+The first wallet that followed redirects asked no further seed, so that one dishonest seed could choose its whole quorum, or only dead nodes (F720, F725). With both fixes, at 7201841e,
+3 more runs had no failure. The burst took 13.1 requests per fetch, and a first header's p99 was 539 to 542 ms in it, and 451 to 532 after it.
+
 ### One seed at full rate
 
 `BenchmarkOverloadedNode -overload-initial` sends header requests from new sessions, for 5 s, to a seed process with one core and an emulated uplink of 100 Mbit/s whose rate it must learn. The first run of each row starts from 20 Mbit/s.
