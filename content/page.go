@@ -31,6 +31,9 @@ func PageID(root *commitment.RunRoot, prefix index.Prefix) ID {
 	run := index.GetRunID(root)
 	id := sha256.Sum256(slices.Concat([]byte(pageDomain), encodeRun(run), root.TrieRoot[:], prefix.Encode()))
 	group := sha256.Sum256(slices.Concat([]byte(pageGroupDomain), encodeRun(run.GetParent()), prefix.Encode()))
-	copy(id[:], group[:len(PageGroup{})])
+	groupSize := copy(id[:], group[:len(PageGroup{})])
+	// An inventory names a page by its position, whose other 32 bits would let two pages of a group collide.
+	childIndex := (run.FirstNumber - run.GetParent().FirstNumber) >> run.Level
+	id[groupSize] = byte(childIndex)<<index.LevelStep | id[groupSize]%(1<<index.LevelStep)
 	return id
 }
