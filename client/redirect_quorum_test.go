@@ -22,9 +22,12 @@ func TestOneRedirectDoesNotSelectAllWitnesses(t *testing.T) {
 	for name, test := range map[string]struct {
 		resolveDelay time.Duration
 		areSeedsBusy bool
+		// followsFinalBlock makes the first fetch one that needs no quorum.
+		followsFinalBlock bool
 	}{
 		"other seeds resolve later": {resolveDelay: 2 * testmesh.RoundTrip},
 		"other seeds redirect too":  {resolveDelay: testmesh.RoundTrip / 4, areSeedsBusy: true},
+		"second fetch":              {resolveDelay: 2 * testmesh.RoundTrip, followsFinalBlock: true},
 	} {
 		testmesh.RunSubtest(t, name, func(t *testing.T, mesh *testmesh.Mesh) {
 			nodes := mesh.StartNodes(honestCount+replayerCount, nil)
@@ -58,9 +61,14 @@ func TestOneRedirectDoesNotSelectAllWitnesses(t *testing.T) {
 				mesh.Config.Seeds = append(mesh.Config.Seeds, seed)
 			}
 			ageBootnodes(mesh)
+			finalHashes, _ := buildChain(t, 100)
+			mesh.Config.Lease = mesh.Signers.Renew(finalHashes, commitmenttest.DefaultExpiry).Network.Lease
 			for _, kind := range []content.Kind{content.KindHeader, content.KindBody} {
 				for clientIndex := range newClientCount {
 					wallet := newClient(t, mesh, client.Options{Resolver: resolver})
+					if test.followsFinalBlock {
+						testmesh.RequireNoError(t, fetchHeader(t, wallet, 0))
+					}
 					piece, err := wallet.Fetch(t.Context(), kind, content.ByNumber(2))
 					if err != nil || piece.Hash != expectedHash {
 						t.Errorf("client %d: the %v of block 2 is not that of the replacement, error %v", clientIndex, kind, err)
