@@ -54,7 +54,8 @@ about 45 to 120 ms in 3 of 12 traced slow fetches, for a second copy of the payl
 
 ## Seeds that are busy or silent
 
-**A redirect (F675).** A wallet that every seed had shed knew no other node. A busy seed now [names 6 nodes](seed-load.md), and the wallet asks 5 at once, remembers all, and asks no further seed in that search.
+**A redirect (F675).** A wallet that every seed had shed knew no other node. A busy seed now [names 6 nodes](seed-load.md), and the wallet asks 5 at once, and remembers all.
+The first version then asked no further seed. That let one dishonest seed choose all witnesses, which gave wrong answers (F720), or name only dead nodes (F725). An independent, model-run review found and [fixed both](seed-load.md).
 It does not back off, because a busy seed shows no overload of the mesh, unless another node has refused too. Only the file's seeds are followed: any other peer could spend the 5 free requests on silent nodes.
 
 **The bootnode of a first header.** With 7 or more seeds, that header waits for three of them anyway, so it asks no bootnode, which saves one of its 7 or more requests.

@@ -228,3 +228,26 @@ That is above the single runs of eae8d7a5 and 1eac9101, and within the range of 
 
 - **F530 remains on 400 nodes.** The worst requests per fetch fell from about 25.6 at 16b8721d to 22.2, but the usual ones also fell, from 7.9.
 - More fetches failed during both triggers than the 3,600 and 3,103 of 16b8721d. The run had 8,470 failures in 222,278 requests, so 81 were outside the table's periods. Neither was traced.
+
+## 9de9151a and 7201841e
+
+`recovery --nodes 400 --trigger delay-30,pause,load --dir /dev/shm/r` ran once at 9de9151a on 32 cores, and **failed.** The virtual machine waited 462 s for its host's cores in 273 s. No answer was wrong, and P1, P2, P4 and P5 held.
+
+| Trigger | p99 before; during; after | Failed during; after | Recovery, s | Worst requests per fetch over the usual 7.8 (limit 3) |
+| --- | --- | --- | --- | --- |
+| `delay-30` | 331; 543; 338 | 0; 0 | 4 | 1.44 |
+| `pause` | 331; infinite; 331 | 4,311; 0 | 6 | 2.23 |
+| `load` | 331; infinite; **3,041** | 43,720; 0 | **None** | 1.57 |
+
+- **F530 is closed,** by [fewer requests into an outage](first-waves.md#seeds-that-are-busy-or-silent). The pause began about 3 s late, which lowers its ratio. Its two full intervals had 19.7 and 21.8 requests per fetch, or 2.5 and 2.8 times the usual.
+  On 60 nodes, `pause` took 2.85 times before those changes and 2.67 with all but the last, in one run each.
+- **F531:** the mesh did not recover from `load` within the run. Its timeline was not kept, so it is unknown when the time was stolen, and whether that is the cause.
+
+`--trigger load` alone then ran once for each of two commits, with under 3 s of such waiting. Both passed. That does not explain the miss, which followed two other triggers.
+
+| Commit | p99 before; after | Failed during | Recovery, s | Client requests per fetch: before; during; 10 to 35 s after |
+| --- | --- | --- | --- | --- |
+| 02e42da4 | 331; 365 | 11,743 | 8 | 6.3; 13.9 to 15.7; 6.3 to 6.5 |
+| 7201841e | 338; 365 | 7,613 | 8 | 6.5; 15.0 to 16.7; **7.0 to 7.5** |
+
+The further requests after the overload are in first waves. The likely cause is the [search for a wallet's region](far-regions.md#returning-wallets-that-had-not-found-their-region), whose round trips an overload inflates. It is limited to 12 requests in 10 minutes, and was not traced.
