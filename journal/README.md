@@ -173,6 +173,7 @@ Start with [where the time goes](where-the-time-goes.md).
 - [An independent test of signer leases](leases-review.md)
 - [A review of failure reports, starting quorums, shedding and regional lookups](liveness-and-shedding-review.md)
 - [A search for further feedback loops](loop-review.md)
+- [A review of redirects, reported sizes, announcements and page groups](redirects-and-reports-review.md)
 - [An independent test of relayed bytes, skipped signers and late test changes](relay-review.md)
 - [Review of the SDK's cache, early witnesses, hints, decoders and explorer links](sdk-review.md)
 - [Review of the fetch's state machine](state-machine-review.md)

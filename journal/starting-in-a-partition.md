@@ -50,7 +50,7 @@ Three rules believed the median of a poll, and dishonest nodes can be the majori
 The first two are removed, so no claim lowers the size that a bridge expects. A drain that the bridge has seen still does, but only if the remaining nodes have a quorum without the drained ones.
 
 A report still raises the size, because only it shows a mesh that has outgrown its file (F681). It counts for at most 3 times the nodes that the poll reached, which is enough to deny that poll a quorum.
-To stop a bridge for good, the size must reach twice the mesh. The poll must then reach two thirds of the mesh, and half of it must lie: a third of all nodes. With 30% the bridge waits 15 minutes.
+To stop a bridge for good, the size must reach twice the mesh. The poll must then reach two thirds of the mesh, and half of it must lie: a third of all nodes. With 30% the bridge waits 15 minutes. If the liars then leave, a quarter [suffices](redirects-and-reports-review.md#not-fixed).
 A small side now proves less, so reports count in every poll until the first quorum. Before, a bridge with a current stored size heeded only its first poll, and saved on 70 of 300 nodes in `TestStartingBridgeHeedsReportsUntilItHasAQuorum`.
 
 | Option not taken | Reason |
