@@ -43,6 +43,7 @@ The cost of both fixes, in 3 alternating runs of `scenario seed-load --nodes 64 
 | Bulk reads ask the seeds (F645) | Its test without the fix. All seeds redirect, one to departed nodes | The test fails. 20 of 20 reads take at most 430 ms |
 | Announcements | Those of F724 are silent, withhold, stall, trickle, forge, or carry the owners' keys | No wrong byte, no ban of an honest node, at most 1.08 copies received |
 | | 30 of unknown hashes, and 30 after the fill | No delay, and no request after the fill |
+| A list is complete or an error | 130 blocks on 4 nodes that shorten their replies at random and drop a fifth of the requests, with reorganizations between queries | 36 histories equal a scan, and 36 lookups find their transaction. With one block's bucket withheld, all 12 of each fail, and none says "not found" |
 | The ban for an inflated size | Bodies, receipts and blocks of 28 shapes, from empty to 3,000 transactions | An honest holder announces at most 1.00 times the piece with its header |
 | Paused forwarders (F646) | Its test, 30 times, without the race detector | Passes. No deterministic test fails without that fix |
 
