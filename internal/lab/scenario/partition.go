@@ -48,7 +48,7 @@ func newPartitionScenario() Scenario {
 			flags.UintSliceVar(&run.percents, "cuts", []uint{5, 10, 30}, "`PERCENTS` of the nodes to cut off in turn; 0 for none")
 			flags.DurationVar(&run.duration, "cut-duration", 5*time.Minute, "length of each cut")
 			flags.BoolVar(&run.includesBridge, "with-bridge", false, "put the bridge on the smaller side")
-			flags.BoolVar(&run.losesHalf, "lose-half", false, "then kill half of the nodes, and wait until publishing resumes")
+			flags.BoolVar(&run.losesHalf, "lose-half", false, "then kill just under half of the nodes, and wait until publishing resumes")
 		},
 		Script: run.runScript,
 	}
@@ -132,7 +132,9 @@ func (r *partitionRun) runCut(h *Harness, percent uint) {
 
 func loseHalf(h *Harness) {
 	const phase, timeout = "loss of half: ", 2 * placement.PartitionWindow
-	h.KillProcesses(h.PickNodes(0.5))
+	// Exactly half could be one side of a partition, so a bridge would wait for its operator.
+	nodes := h.PickNodes(1)
+	h.KillProcesses(nodes[:(len(nodes)-1)/2])
 	judge := newSaveJudge(h, h.ListLive(devnet.RoleNode))
 	seconds := judge.watchUntil(timeout, func(status bridge.Status) bool {
 		return judge.judgedCount > 0 && status.State == bridge.StateFollowing
