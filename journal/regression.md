@@ -251,3 +251,25 @@ That is above the single runs of eae8d7a5 and 1eac9101, and within the range of 
 | 7201841e | 338; 365 | 7,613 | 8 | 6.5; 15.0 to 16.7; **7.0 to 7.5** |
 
 The further requests after the overload are in first waves. The likely cause is the [search for a wallet's region](far-regions.md#returning-wallets-that-had-not-found-their-region), whose round trips an overload inflates. It is limited to 12 requests in 10 minutes, and was not traced.
+
+## Losses, partitions and full meshes
+
+One run each on 4 cores of a busy machine, mostly two or three at a time. No completed run had a failed fetch or a wrong answer, or violated a promise. All are smaller than their defaults, in nodes or in load.
+
+| Commit | Scenario | Result |
+| --- | --- | --- |
+| About ab23edff | `disaster --blocks 1000 --rate 60`, 120 nodes, alone | Passed. 40% erased: nothing lost, 8 copies after 18 s. 60% hung: p99 737 ms. 70% killed: 8 copies after 66 s, and 0 of 162 requests for later blocks failed; the p99 of all was 2,721 ms there, which has no limit |
+| The same | `BenchmarkReturningNode`, 150,000 records, 10 minutes away | Passed: 12.7 s, 0.25 MB sent and 0.29 received |
+| The same | `outage --nodes 70 --blocks 800 --rate 30` | Passed: never under 9 copies, and 16 after 445 s |
+| The same | `partition --nodes 80 --blocks 400 --cuts 30 --with-bridge --lose-half --rate 20` | **Stopped** 1,040 s after the loss of 40 nodes. The bridge sent every block, and reported none as saved |
+| e8a9f53f | `capacity --nodes 50 --blocks 3000 --block-size 40kB --rate 30 --outage` | **Stopped** 540 s after the outage, at 5 copies. At the default share of 65%, 8 copies need 93% of the survivors' caps, of which about 78% are usable |
+| The same | That with `--share 45.5` | Passed: 8 copies after 23 s |
+| The same | `fill --nodes 32 --blocks 400 --block-size 40kB --live-block-size 40kB --rate 15` | Passed: 8 copies took 77.6% of the caps |
+| 0eba6161 | `partition --nodes 80 --blocks 400 --cuts 30 --with-bridge --rate 20` | Passed: 18.9% surplus, 3.1 of it beyond the smaller side's 8 copies |
+| The same | `partition --nodes 40 --blocks 200 --cuts 0 --lose-half --rate 5`, with 19 killed | Passed: publishing had caught up after 969 s |
+| The same | `chosen-ids --nodes 60 --chosen 40 --blocks 600 --rate 15` | Passed |
+| The same | `test/netns`, with 15 of 25 nodes behind a firewall | Passed: 0 of a wallet's 211 datagrams went to them |
+| The same | `idle --nodes 70 --blocks 2000 --block-size 10kB` | **43.9 MB** against 30. Three nodes had 29.5 MB of the executable and 11.5 of their own. CPU, at 0.21% of a core, and traffic met their limits |
+
+**`--lose-half` was wrong, and is changed.** Since e64c60da no wait lets a bridge take 50% or fewer of its nodes for the mesh, so that only one side of a partition resumes. The option killed exactly half of an even count, and so could not pass.
+It now kills the most nodes that leave a majority, with the same limits.
