@@ -66,4 +66,5 @@ Every test that lost lines since 02e42da4 was read, and `docs/guarantees.md`, wh
 - The bridge's [tabled tests](starting-in-a-partition.md#what-the-nodes-reports-may-decide) and `TestSlowAndLostBridgesLeaveAShortTail` all fail with the rules of 02e42da4. The latter also passes with 200 other seeds.
 - The tests of the removed vote apply the same faults, and now forbid "absent" without a proof.
 - `TestRefusalsCauseFewRequests` is narrower: its wallet has had an answer. With a new wallet the request counts still hold, but the lookup reports no overload, so that it can try entry nodes (F664).
+- `scenario partition --lose-half` kills one node fewer, which is the largest loss after which "saved" may resume. That exactly half sends and never saves is asserted by `TestDrainsThatTheBridgeDidNotSeeNeedTheOperator`, and by no scenario.
 - The others are as strict as before, or stricter.
