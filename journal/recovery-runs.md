@@ -157,3 +157,13 @@ The first guess was that the one host lacked CPU, because of the reaction to the
 
 At 6f2d173, a native client's p99 was 96 ms, with 11 to 12 requests in the mesh and at most 15 kB at p99. The requests of nodes are an excess over the quiet periods before and after.
 That resolves 4,800 native fetches, but not 600 pages while 560 nodes repair: two cases of one run gave 45 and 0 requests per fetch. On 60 nodes they gave 10 and 5.
+
+## A percentile between two round trips
+
+`TestMeshRecoversWhenTheTriggerEnds` compared the p90 of 303 fetches before and after a trigger. With more delay as the trigger, it failed in 4 of 19 runs at 7201841e and just after it.
+Latencies there are whole round trips, so the p90 is about 264 ms if over 30 fetches take 3, and 197 ms otherwise. At 02e42da4, 33 to 51 took 3 before the trigger, in 12 runs. Faster lookups made that 31 to 43 in 4 runs, and sometimes 30 or fewer.
+So the test failed when its baseline was fast. In those 4 runs, 36 to 42 took 3 round trips after the trigger, against 39 to 54 at 02e42da4.
+
+It now compares the p95, with the same limit of 1.25, and also the mean, with 1.1. After a baseline of 264 ms, the old test allowed 30 fetches above 330 ms, and the new one allows 15 above about 335.
+The mean detects about 50 further round trips, which the old test did only after a baseline of 197 ms. Workload, timing and seed are unchanged.
+None of 30 runs of the three triggers failed. The ratio of the p95 was 0.99 to 1.02, and that of the mean 0.94 to 1.04.

@@ -27,6 +27,7 @@ const (
 
 	windowTime, triggerTime, recoveryTime = 10 * time.Second, 10 * time.Second, 15 * time.Second
 	maxLatencyRatio, maxDatagramRatio     = 1.25, 3
+	maxMeanLatencyRatio                   = 1.1
 )
 
 type loadedMesh struct {
@@ -89,6 +90,14 @@ type phase struct {
 func (p *phase) computePercentile(percent int) time.Duration {
 	slices.Sort(p.latencies)
 	return p.latencies[len(p.latencies)*percent/100].Round(time.Millisecond)
+}
+
+func (p *phase) computeMean() time.Duration {
+	var sum time.Duration
+	for _, latency := range p.latencies {
+		sum += latency
+	}
+	return (sum / time.Duration(len(p.latencies))).Round(time.Millisecond)
 }
 
 func computeDatagramsPerFetch(phases ...*phase) float64 {
@@ -158,8 +167,8 @@ func TestMeshRecoversWhenTheTriggerEnds(t *testing.T) {
 			m.fetching.Wait()
 			for index, current := range []*phase{before, during, recovering, after} {
 				name := []string{"before", "during", "recovering", "after"}[index]
-				t.Logf("%s: %d of %d failed, p50 %v, p90 %v, p99 %v, %.1f datagrams per fetch", name, current.failedCount.Load(), len(current.latencies),
-					current.computePercentile(50), current.computePercentile(90), current.computePercentile(99), computeDatagramsPerFetch(current))
+				t.Logf("%s: %d of %d failed, mean %v, p95 %v, p99 %v, %.1f datagrams per fetch", name, current.failedCount.Load(), len(current.latencies),
+					current.computeMean(), current.computePercentile(95), current.computePercentile(99), computeDatagramsPerFetch(current))
 				if current.failedCount.Load() > 0 && (!trigger.mayFail || current == before || current == after) {
 					t.Errorf("%s: expected no failure", name)
 				}
@@ -168,9 +177,13 @@ func TestMeshRecoversWhenTheTriggerEnds(t *testing.T) {
 			if ratio := max(computeDatagramsPerFetch(during, recovering), computeDatagramsPerFetch(after)) / computeDatagramsPerFetch(before); ratio > maxDatagramRatio {
 				t.Errorf("datagrams per fetch reach %.1f times those of before, expected at most %d", ratio, maxDatagramRatio)
 			}
-			// A window has too few fetches for a stable p99.
-			if after.computePercentile(90).Seconds() > maxLatencyRatio*before.computePercentile(90).Seconds() {
-				t.Errorf("after: expected at most %g times the p90 of before", maxLatencyRatio)
+			// A window has too few fetches for a stable p99. About 12% take 3 round trips, so the p90 is that of either
+			// 2 or 3. The mean detects a rise of that share.
+			if after.computePercentile(95).Seconds() > maxLatencyRatio*before.computePercentile(95).Seconds() {
+				t.Errorf("after: expected at most %g times the p95 of before", maxLatencyRatio)
+			}
+			if after.computeMean().Seconds() > maxMeanLatencyRatio*before.computeMean().Seconds() {
+				t.Errorf("after: expected at most %g times the mean latency of before", maxMeanLatencyRatio)
 			}
 		})
 	}
