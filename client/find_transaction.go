@@ -47,7 +47,15 @@ func (c *Client) searchSignedBlocks(ctx context.Context, hash ledger.Hash) (*con
 		return nil, fmt.Errorf("%w: it starts at block %d", ErrOutsideIndex, blocks.First)
 	}
 	search := &transactionSearch{indexView: view, hash: hash, blocks: blocks, triesClaims: true}
-	search.lastHash, _ = checkpoint.GetUnconfirmedHash(blocks.End - 1)
+	if staleErr == nil {
+		search.lastHash, _ = checkpoint.GetUnconfirmedHash(blocks.End - 1)
+	} else {
+		// No other block can be returned, and each read of one would ask every node in vain for a fresh checkpoint.
+		search.blocks.End = checkpoint.Size
+	}
+	if search.blocks.IsEmpty() {
+		return nil, staleErr
+	}
 	switch piece, gaps, err := search.run(ctx); {
 	case !errors.Is(err, errNotInRange):
 		return piece, err

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -323,5 +324,30 @@ func TestWaitEndsWithTheTransactionsBlock(t *testing.T) {
 		defer cancel()
 		_, err := reader.WaitForTransaction(ctx, ledger.Hash{1}, 0)
 		testmesh.RequireError(t, err, context.DeadlineExceeded)
+	})
+}
+
+func TestSearchWithAStaleCheckpointReadsOnlyFinalBlocks(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startIndexedMesh(t, mesh, 0)
+		m.finalCount = 20
+		m.publishIndexed(0, 40, 0)
+		m.intercept = func(_ int, request *transport.Request, _ transport.Handler) bool {
+			reference := request.Message.(*wire.Get).Key().Reference
+			number, _ := reference.Number()
+			hash, _ := reference.Hash()
+			if number >= uint64(m.finalCount) || slices.Contains(m.hashes[m.finalCount:], hash) {
+				t.Errorf("the bucket of block %v was requested, expected only blocks below %d", reference, m.finalCount)
+			}
+			return false
+		}
+		time.Sleep(time.Minute)
+		reader := newClient(t, mesh, client.Options{})
+		for _, hash := range []ledger.Hash{{1}, m.getHash(30, 0)} {
+			if _, err := reader.FindTransaction(t.Context(), hash); !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("the search for %v returned %v, expected ErrUnavailable", hash, err)
+			}
+		}
+		m.requireTransaction(reader, m.finalCount-1, 0)
 	})
 }

@@ -32,7 +32,10 @@ export async function findTransaction(reader: BucketReader, hash: Hex, options: 
     const staleness = newest?.isFresh() ? undefined : newest?.explainStaleness();
     const blocks = { first, end: countBlocks(view.checkpoint) };
     if (isEmpty(blocks)) throw new OutsideIndexError(`it starts at block ${first}`);
-    const result = await searchIndex(view, hash, blocks, view.checkpoint.unconfirmed.at(-1), options);
+    // No other block can be returned, and each read of one would make a gateway seek a fresh checkpoint in vain.
+    if (staleness) blocks.end = view.checkpoint.size;
+    const lastHash = staleness ? undefined : view.checkpoint.unconfirmed.at(-1);
+    const result = isEmpty(blocks) ? [] : await searchIndex(view, hash, blocks, lastHash, options);
     if (!Array.isArray(result)) return result;
     if (staleness) throw new UnavailableError(`transaction ${hash}: unavailable: ${staleness}`);
     throwIfGaps(result);

@@ -5,7 +5,7 @@ import { after, test } from 'node:test';
 import { createPublicClient, custom } from 'viem';
 
 import { formatQuantity } from '../../src/bytes.js';
-import { type AddressBlock, decodeTransactions, NuvolaClient, NuvolaProvider, OutsideIndexError, type Receipt } from '../../src/index.js';
+import { type AddressBlock, decodeTransaction, decodeTransactions, NuvolaClient, NuvolaProvider, OutsideIndexError, type Receipt } from '../../src/index.js';
 import { launchChromium, serveSite } from './chromium.js';
 import { callEndpoint, DEVNET_NETWORK } from './devnet.js';
 
@@ -29,6 +29,22 @@ test('a history equals a scan, or is an error', async () => {
   assert.deepEqual(listHashes((await client.fetchHistory(ADDRESS, FIRST, LAST)).blocks), EXPECTED_HASHES);
   await assert.rejects(client.fetchHistory(ADDRESS, FIRST - 1, LAST), OutsideIndexError);
   await assert.rejects(client.findTransaction(`0x${'11'.repeat(32)}`), OutsideIndexError);
+});
+
+test('a search with a stale checkpoint reads only final blocks', async (t) => {
+  const staleClient = new NuvolaClient(DEVNET_NETWORK, { timeoutMs: 30_000, now: () => Date.now() + 600_000 });
+  t.after(() => staleClient.close());
+  const fetchMock = t.mock.method(globalThis, 'fetch');
+  await assert.rejects(staleClient.findTransaction(`0x${'11'.repeat(32)}`), /the newest checkpoint is/);
+  assert.equal((await decodeTransaction(await staleClient.findTransaction(HASH))).hash, HASH);
+  const urls = fetchMock.mock.calls.map((call) => new Request(call.arguments[0]).url);
+  const references = urls.flatMap((url) => /\/bucket\/(\w+)/.exec(url)?.[1] ?? []);
+  const { size } = await client.fetchCheckpoint();
+  assert.ok(references.length > 0);
+  for (const reference of new Set(references)) {
+    const number = reference.startsWith('0x') ? (await client.fetchPiece('header', reference)).number : Number(reference);
+    assert.ok(number < size, `the bucket of block ${number} was requested, expected only blocks below ${size}`);
+  }
 });
 
 test('a subscription reports the same, and then follows the head', async () => {
