@@ -178,4 +178,5 @@ Start with [where the time goes](where-the-time-goes.md).
 - [Review of the SDK's cache, early witnesses, hints, decoders and explorer links](sdk-review.md)
 - [Review of the fetch's state machine](state-machine-review.md)
 - [Review of stored runs](stored-runs-review.md)
+- [Opening every release's data, and upgrading a mesh under load](upgrade-check.md)
 - [Review of items, disputes, slots and paced credits](verification-review.md)
