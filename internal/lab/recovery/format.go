@@ -23,15 +23,15 @@ func alignColumns(rows []string) string {
 
 // FormatReport returns the timeline and the verdicts as text.
 func (r Report) FormatReport() string {
-	rows := []string{"trigger\tp99 ms before\tduring\tafter\tfailed during\tafter\trecovery s\trequests/fetch\tworst\tverdict"}
+	rows := []string{"trigger\tp99 ms before\tduring\tafter\tfailed during\tafter\trecovery s\tlag p99 ms\trequests/fetch\tworst\tverdict"}
 	var notes strings.Builder
 	for _, v := range r.Verdicts {
 		result := "ok"
 		if len(v.Misses) > 0 {
 			result = "MISSED " + strings.Join(v.Misses, ", ")
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.2fx\t%s", v.Trigger, v.P99BeforeMs, v.P99DuringMs, v.P99AfterMs,
-			v.FailedDuringCount, v.FailedAfterCount, v.RecoverySeconds, v.UsualRequests, v.MaxRequests/v.UsualRequests, result))
+		rows = append(rows, fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%.1f\t%.2fx\t%s", v.Trigger, v.P99BeforeMs, v.P99DuringMs, v.P99AfterMs,
+			v.FailedDuringCount, v.FailedAfterCount, v.RecoverySeconds, v.LagP99Ms, v.UsualRequests, v.MaxRequests/v.UsualRequests, result))
 		if v.Overload != nil {
 			notes.WriteString(v.Overload.formatBands(v.Trigger))
 		}

@@ -120,6 +120,18 @@ func TestVerdictNamesEachMiss(t *testing.T) {
 	}
 }
 
+func TestVerdictHasTheGeneratorLagAfterItsTrigger(t *testing.T) {
+	const lagMs = 3000
+	report := judgeModel(t, parsePlan(t, "pause,load"), func(entry *history.Entry, second int, last step) {
+		if second == last.active.to {
+			entry.LagMs = lagMs
+		}
+	})
+	if first, last := report.Verdicts[0].LagP99Ms, report.Verdicts[1].LagP99Ms; first >= lagMs/10 || last < lagMs {
+		t.Errorf("the lags are %.0f and %.0f ms, expected about 0 and %d", first, last, lagMs)
+	}
+}
+
 func TestUnmeasuredFigureIsMissed(t *testing.T) {
 	if report := Judge(parsePlan(t, "pause"), NewTimeline()); len(report.Misses) == 0 {
 		t.Error("an empty timeline has no miss")

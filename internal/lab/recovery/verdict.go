@@ -26,6 +26,8 @@ type Verdict struct {
 	FailedDuringCount float64       `json:"failed_during_count"`
 	FailedAfterCount  float64       `json:"failed_after_count"`
 	RecoverySeconds   history.Value `json:"recovery_seconds"`
+	// LagP99Ms is the load generator's own delay from the end of the trigger on, which the latencies include.
+	LagP99Ms history.Value `json:"lag_p99_ms"`
 	// Requests are those of the whole mesh per offered fetch: in the quietest window
 	// without a trigger, and in the worst window from this trigger's start to its recovery.
 	UsualRequests history.Value `json:"usual_requests_per_fetch"`
@@ -85,6 +87,7 @@ func (t Timeline) judgeStep(s step, firstBaseline window, usualRequests history.
 		P99AfterMs:  computePercentile(t.Latencies, s.recovered, 99), UnknownP99Ms: computePercentile(t.UnknownLatencies, s.active, 99),
 		FailedDuringCount: t.sumCounters(window{s.active.from, s.recovered.from})[keyFailed], FailedAfterCount: t.sumCounters(s.recovered)[keyFailed],
 	}
+	v.LagP99Ms = computePercentile(t.Lags, window{s.active.to, s.recovered.to}, 99)
 	for _, w := range append(s.listLevels(), recovering, s.recovered) {
 		if w.from < w.to {
 			v.MaxRequests = max(v.MaxRequests, history.Value(t.sumCounters(w).computeRequestsPerFetch()))
