@@ -33,6 +33,8 @@ The cost of both fixes, in 3 alternating runs of `scenario seed-load --nodes 64 
 | F726 | A mesh has grown from its file's 100 nodes to 300. A new bridge starts among 30 honest nodes, which report 300. After 16 minutes it reaches 70, which have forgotten the rest | "Saved" on 70 of 300, because the report counted as 90. It is F236's new bridge, which F681's fix had protected | 30 liars of 100 give the same first answers |
 | F724 | One peer announces a new block 4 times to every node of its slot, before the owners do | The fills take no owner's announcement. 40 nodes have 1.1 MB after 1.8 to 3.4 s in place of 1.2 to 1.3 (18 and 3 runs) | It costs only time. Counting distinct subnets would raise the price to 4 of them |
 
+F726 was [fixed afterwards](starting-in-a-partition.md#what-the-nodes-reports-may-decide), by removing the factor. F723 is then a case of F692.
+
 ## What held
 
 | Rule | Test | Result |

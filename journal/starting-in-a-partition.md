@@ -49,16 +49,16 @@ Three rules believed the median of a poll, and dishonest nodes can be the majori
 
 The first two are removed, so no claim lowers the size that a bridge expects. A drain that the bridge has seen still does, but only if the remaining nodes have a quorum without the drained ones.
 
-A report still raises the size, because only it shows a mesh that has outgrown its file (F681). It counts for at most 3 times the nodes that the poll reached, which is enough to deny that poll a quorum.
-To stop a bridge for good, the size must reach twice the mesh. The poll must then reach two thirds of the mesh, and half of it must lie: a third of all nodes. With 30% the bridge waits 15 minutes. If the liars then leave, a quarter [suffices](redirects-and-reports-review.md#not-fixed).
-A small side now proves less, so reports count in every poll until the first quorum. Before, a bridge with a current stored size heeded only its first poll, and saved on 70 of 300 nodes in `TestStartingBridgeHeedsReportsUntilItHasAQuorum`.
+A report still raises the size, because only it shows a mesh that has outgrown its file (F681). **F692 therefore stays.**
+"Stop trusting the size that nodes report to a bridge" counted a report for at most 3 times the nodes that the poll reached, so that only a quarter of all nodes could stop a bridge.
+The [review](redirects-and-reports-review.md#not-fixed) then had a bridge say "saved" on 70 of 300 honest nodes (F726). 30 liars of 100 give the same answers, so no rule passes both tests.
+A wrong "saved" is worse than a late one, and "Heed a reported mesh size in full" removed the limit. Reports count in every poll until the first quorum. Before, a bridge with a current stored size heeded only its first poll, and saved on 70 of 300 nodes in `TestStartingBridgeHeedsReportsUntilItHasAQuorum`.
 
 | Option not taken | Reason |
 | --- | --- |
 | More than 8 answers for a smaller size | 30% of dishonest nodes are a majority of any side of under 60% |
 | Shrinking to no less than some share of the known size | Any share that helps is below a half, so both sides can use it |
 | Ignoring all reports | It brings F681 back |
-| A factor of 4 | A quarter of the nodes could stop a bridge |
 
 **The price.** [F268](bugs/f268-drains-unseen-by-the-bridge.md) is back: after half of the nodes have drained while the bridge was stopped, it sends every block, and says "saved" only once it is started with `--expected-nodes`.
 Those nodes give the same answers as a side with a dishonest majority. Telling them apart would need signed notices of drains, which the remaining nodes keep.
@@ -68,5 +68,6 @@ A bridge that was stopped for over 15 minutes also needs a network file of which
 | --- | --- | --- |
 | `TestBridgeContinuesAfterDrainsThatItDidNotSee` | `TestDrainsThatTheBridgeDidNotSeeNeedTheOperator` | In all 5 cases the blocks are sent, and saved only with `--expected-nodes` |
 | `TestFewAnswersDoNotShrinkTheKnownSize` | `TestReportsDoNotShrinkTheKnownSize` | The same, for up to 30 liars and a running bridge too |
+| `TestReportsOfAMinorityDoNotStopTheBridge`, which came with the limit | `TestOverstatedReportsNeedTheOperator` | In the same 4 cases new blocks are sent, and all are saved only with `--expected-nodes` |
 | "shrunk mesh that has stayed up" in `TestStartingBridgeSavesOnlyOnTheLargerSide` | The same case | Not saved |
 | Three assertions of `HasStayedConnected` in the nodes' tests | `IsLossReported` | Only a partition leaves a reported loss |

@@ -14,10 +14,6 @@ import (
 // mesh, so at most one side of a partition resumes.
 const maxMinorityPercent = 50
 
-// The nodes' reports never lower the known size, and raise it to at most maxReportFactor times the reached count.
-// That denies the poll a quorum, and false reports stop the bridge for good only if a quarter of the mesh sends them.
-const maxReportFactor = 3
-
 // quorumRule judges polls.
 type quorumRule struct {
 	// knownCount is the size of the whole mesh, or 0 until a node has answered.
@@ -159,7 +155,7 @@ func (s *meshSize) observePoll(poll population.Poll, now time.Time) quorumRule {
 		s.knowsMembers = false
 	}
 	if !s.knowsMembers && !isOverridden {
-		s.reportedCount = max(s.reportedCount, min(poll.GetReportedSize(), maxReportFactor*reachedCount))
+		s.reportedCount = max(s.reportedCount, poll.GetReportedSize())
 	}
 	if s.peak == nil && (reachedCount == 0 || s.mayStartInMinority(poll, now)) {
 		knownCount := cmp.Or(max(s.knownCount, s.fileSize.NodeCount), reachedCount)

@@ -82,7 +82,8 @@ func TestReportsDoNotOverruleTheNetworkFile(t *testing.T) {
 }
 
 // Dishonest nodes give half of the answers to a starting bridge, and claim 50,000 nodes. The other nodes start later.
-func TestReportsOfAMinorityDoNotStopTheBridge(t *testing.T) {
+// A mesh that has outgrown its file gives the same answers, so the bridge sends the blocks, and only the operator lets it save them.
+func TestOverstatedReportsNeedTheOperator(t *testing.T) {
 	type testCase struct {
 		answerCount, fileCount int
 		hasStoredSize          bool
@@ -98,10 +99,18 @@ func TestReportsOfAMinorityDoNotStopTheBridge(t *testing.T) {
 		}
 		f.setReports(test.answerCount, 50_000, longUptime, 0)
 		f.config.Last = units.NoLastBlock
-		b, _ := f.startBridge(time.Hour)
+		b, waitForResult := f.startBridge(22 * time.Minute)
 		time.Sleep(time.Minute)
 		f.setReports(100, 100, 1, 0)
+		status := b.getStatus()
 		f.followSource(20 * time.Minute)
+		assertCutOff(t, b, status.SavedCount)
+		f.requireSentBlocks(status.CommittedCount+2, b.getStatus().CommittedCount)
+
+		_ = waitForResult()
+		f.config.ExpectedNodeCount = 100
+		b, _ = f.startBridge(time.Hour)
+		f.followSource(2 * time.Minute)
 		assertAllSaved(t, b)
 	})
 }
@@ -121,6 +130,24 @@ func TestStartingBridgeHeedsReportsUntilItHasAQuorum(t *testing.T) {
 		f.setReports(70, 70, longUptime, 0)
 		f.followSource(20 * time.Minute)
 		assertCutOff(t, b, 0)
+	})
+}
+
+// The mesh has grown from 100 to 300 nodes. A new bridge reaches a few of them, and later 70 that have forgotten the rest.
+func TestNewBridgeKeepsTheSizeThatASmallSideReported(t *testing.T) {
+	runCases(t, map[string]int{"1 node": 1, "30 nodes": 30}, func(t *testing.T, firstCount int) {
+		f := newReportingFixture(t, 300)
+		f.setReports(firstCount, 300, longUptime, 0)
+		f.config.Last = units.NoLastBlock
+		b, _ := f.startBridge(time.Hour)
+		time.Sleep(16 * time.Minute)
+		f.setReports(70, 70, longUptime, 0)
+		f.followSource(20 * time.Minute)
+		assertCutOff(t, b, 0)
+
+		f.setReports(300, 300, longUptime, 0)
+		f.followSource(2 * time.Minute)
+		assertAllSaved(t, b)
 	})
 }
 
