@@ -10,6 +10,7 @@ Questions that one machine cannot answer, written before the runs:
 6. After the full run, on 20 machines: near buckets and sampled referrals start above 1,000 nodes, which no scenario reaches. Do they work with real wallets, and what do they gain?
 7. On 20 machines: which nodes refuse payloads, and which blocks are filled? Do the fixes for both work with real wallets?
 8. On 240 machines again: do 5 live seeds now carry 6,000 new wallets a second with an old file, and a burst of five times as many? What remains of the tail, and how long does recovery take after an overload that the load generators can follow?
+9. On 20 machines: that run did not recover from its overload. Is that the mesh or the load generators? Does the erasure still multiply the copies of tiles?
 
 All runs use [the scale test](../docs/scale-test.md#productions-traffic) on virtual machines whose cores also carry the tunnels between them. Each figure is from one run.
 
