@@ -24,6 +24,9 @@ From the second release on, it also rotated its signers, counted a monthly uploa
 
 The first release's node had 2,260 records to migrate at the first SIGKILL after a complete start, and 1,940 at the last. A full mesh of one of the first three releases trims about 1,000 to 1,600 surplus copies after the upgrade, and then saves 19 to 84 more blocks.
 
+A second run, at 95243906, failed twice by the check's own errors. It called the RPC port before that listened. And its lone node had been killed a checkpoint before the others, so it could not prove the 8 blocks of the last peak of the mesh's lease:
+they were "unavailable", which is right for a node that is behind. A run that forced this lag gave the same error, and served every block under a lease of the node's own tree, which the check now uses.
+
 ## A mesh of e161c7d under load
 
 72 nodes, of which 8 are seeds and entry nodes, 4 signers and a bridge, with 9,000 blocks of 3 kB and a new one of 300 kB every 4 s. A first run had 40 nodes, but a node keeps no slot below 64, so it sent no `AnnounceBlock`.
