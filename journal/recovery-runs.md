@@ -167,3 +167,39 @@ So the test failed when its baseline was fast. In those 4 runs, 36 to 42 took 3 
 It now compares the p95, with the same limit of 1.25, and also the mean, with 1.1. After a baseline of 264 ms, the old test allowed 30 fetches above 330 ms, and the new one allows 15 above about 335.
 The mean detects about 50 further round trips, which the old test did only after a baseline of 197 ms. Workload, timing and seed are unchanged.
 None of 30 runs of the three triggers failed. The ratio of the p95 was 0.99 to 1.02, and that of the mean 0.94 to 1.04.
+An independent, model-run review read the change and accepted it.
+
+## A load generator that lags (F531)
+
+One run on 400 nodes [did not recover from `load`](regression.md#9de9151a-and-7201841e), and its timeline was lost. These runs have 100 nodes on 2 cores, 300 or 400 blocks, and the wallets of 7201841e unless stated.
+Each is one run, and other work shared the host. In all of them, no fetch failed from 15 s after the trigger.
+
+| Cores of the generator; fetches/s | Its worst p99 lag in 5 s, s | Failed in the overload, % | p99 from 15 s after it, ms | Recovery, s | Worst requests over the usual |
+| --- | --- | --- | --- | --- | --- |
+| 8; 120, after `delay-30` and `pause`, which passed | 0.02 | 1 | 338 | 2 | 2.48 |
+| 10; 150 | 4.5 | 23 | 331 | 7 | 2.65 |
+| 2; 120, at 02e42da4 | 11.7 | 50 | 344 | 12 | 1.55 |
+| 2; 120, beside that run | 13.7 | 57 | 325 | 12 | 1.81 |
+| 6 that were fully shared; 150 | 11.7 | 71 | **760** | **16** | 1.49 |
+| The run on 400 nodes | Unknown | 49 | **3,041** | **None** | 1.57 |
+
+The nodes' cores were full in the first two, and the mesh recovered. A saturated generator sends the overload's fetches late, and so prolongs it. Many time out before their later requests, so a fetch sends fewer than usual in an overload.
+The run on 400 nodes has those figures, so **its generator was probably saturated.** That is an inference. The verdict now shows the lag. No wallet or node was changed.
+
+**The rising rate on 50,000 nodes** at 7201841e, with an old network file, still failed 24 to 38% in the 40 s after its peak. Wallets and nodes shared each machine. Over the whole run, failures followed the lag of a machine's generator:
+
+| 20 machines, by their rank in lag among 180 | 1 to 20 | 21 to 40 | 81 to 100 | 141 to 160 | 161 to 180 |
+| --- | --- | --- | --- | --- | --- |
+| Median of their p99 lag, s | 0.27 | 0.35 | 0.96 | 11.5 | 28.5 |
+| Failed, % | 2.8 | 4.9 | 26 | 48 | 57 |
+
+All of them read from the same seeds and nodes. So most failures depended on the wallet's own machine, and about 40 machines, with a lag of many seconds, probably still sent the peak's fetches after it. **That does not show that the mesh recovers at that size:**
+the report has no failures by machine and time, and nodes uploaded 1.7 to 2.1 times their earlier bytes in those 40 s. Cache fills averaged 47 kB/s per node over the run, against 23 at 30,000 fetches/s. It needs a run with separate machines for wallets.
+
+| Wrong or unconfirmed guess | Finding |
+| --- | --- |
+| The search for a wallet's region keeps the mesh saturated | It does add requests ([F532](bugs/f532-delay-starts-the-search-for-a-region.md)), but at most 12 for a wallet in 10 minutes. After the first two overloads above, it added at most 0.01 per fetch |
+| Wallets that never had an answer sweep the 2,048 bootnodes of an old file | In a `seed-load` on 2 cores whose generator lagged by 48 s, no fetch counted over 86 requests |
+| The fallback to HTTPS | 68% of the failures on 50,000 nodes had tried it, as any fetch without an answer does. Its cost was not measured |
+
+A run on 240 nodes ended in its overload, because the one generator ran out of its 20,000 file descriptors. The [collapsed run of pages](page-tail.md#problem) had a lag of 1.2 s too, and was not reproduced.

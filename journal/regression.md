@@ -241,7 +241,7 @@ That is above the single runs of eae8d7a5 and 1eac9101, and within the range of 
 
 - **F530 is closed,** by [fewer requests into an outage](first-waves.md#seeds-that-are-busy-or-silent). The pause began about 3 s late, which lowers its ratio. Its two full intervals had 19.7 and 21.8 requests per fetch, or 2.5 and 2.8 times the usual.
   On 60 nodes, `pause` took 2.85 times before those changes and 2.67 with all but the last, in one run each.
-- **F531:** the mesh did not recover from `load` within the run. Its timeline was not kept, so it is unknown when the time was stolen, and whether that is the cause.
+- **F531:** the mesh did not recover from `load` within the run. Its timeline was not kept, so it is unknown when the time was stolen, and whether that is the cause. [Smaller runs](recovery-runs.md#a-load-generator-that-lags-f531) point to a saturated load generator.
 
 `--trigger load` alone then ran once for each of two commits, with under 3 s of such waiting. Both passed. That does not explain the miss, which followed two other triggers.
 
