@@ -8,6 +8,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/internal/p2p/transport"
 	"github.com/nuvola-mesh/nuvola/internal/p2p/wire"
 	"github.com/nuvola-mesh/nuvola/internal/testutil/testmesh"
+	"github.com/nuvola-mesh/nuvola/ledger"
 )
 
 func TestOwnersStartBlockIntoSlotThatCannotFindThem(t *testing.T) {
@@ -50,26 +51,39 @@ func TestSlotNodeAnswersWalletOnceNewBlockArrives(t *testing.T) {
 	})
 }
 
+// countOwnerInvitations overloads one owner with reads of the block hash, and returns all invitations that it has sent.
+func (m *slotMesh) countOwnerInvitations(hash ledger.Hash) uint64 {
+	owner := m.owners[0]
+	for range 40 {
+		request := &wire.Get{Kind: content.KindBlock, Hash: &hash, WaitMilliseconds: 1}
+		_, err := m.StartPeer(testmesh.Script{}).Endpoint.StartMessage(owner.Contact, request, 3000, func([]byte) {})
+		testmesh.RequireNoError(m.t, err)
+	}
+	time.Sleep(testmesh.RoundTrip)
+	labels := transport.RequestLabels{Direction: "sent", Type: "Get", Cause: transport.CauseFill}
+	return owner.Counters.GetRequestCounts()[labels]
+}
+
 func TestOwnerInvitesNoCacheWhileSlotFills(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
 		block, hash := newRecord(t, *blockSize)
 		m := startSlot(t, mesh, 2, block.ID().Position(), spreadBehavior(honest, 0))
-		owner := m.owners[0]
-		countInvitations := func() uint64 {
-			for range 40 {
-				request := &wire.Get{Kind: content.KindBlock, Hash: &hash, WaitMilliseconds: 1}
-				_, err := mesh.StartPeer(testmesh.Script{}).Endpoint.StartMessage(owner.Contact, request, 3000, func([]byte) {})
-				testmesh.RequireNoError(t, err)
-			}
-			time.Sleep(testmesh.RoundTrip)
-			labels := transport.RequestLabels{Direction: "sent", Type: "Get", Cause: transport.CauseFill}
-			return owner.Counters.GetRequestCounts()[labels]
-		}
 		m.announceState(hash)
 		m.storeAtOwners(block)
-		testmesh.RequireEqual(t, "invitations for a new block", countInvitations(), 0)
+		testmesh.RequireEqual(t, "invitations for a new block", m.countOwnerInvitations(hash), 0)
 		time.Sleep(5 * time.Second)
-		testmesh.RequireEqual(t, "presence of invitations 5 s later", countInvitations() > 0, true)
+		testmesh.RequireEqual(t, "presence of invitations 5 s later", m.countOwnerInvitations(hash) > 0, true)
+	})
+}
+
+func TestOwnerInvitesNoCacheWhileSlotFillsWithLateBlock(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		block, hash := newRecord(t, *blockSize)
+		m := startSlot(t, mesh, 2, block.ID().Position(), spreadBehavior(honest, 0))
+		m.announceState(hash)
+		time.Sleep(3500 * time.Millisecond)
+		m.storeAtOwners(block)
+		testmesh.RequireEqual(t, "invitations 3.5 s after the checkpoint", m.countOwnerInvitations(hash), 0)
 	})
 }
 

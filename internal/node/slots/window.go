@@ -28,8 +28,9 @@ const (
 	// A checkpoint that replaces the whole window shows an import of history. Its blocks are
 	// fetched only if no further one does so within importDelay.
 	importDelay = 5 * time.Second
-	// spreadTime is how long a new block takes from its checkpoint to nearly all nodes of its slot.
-	spreadTime = 3 * time.Second
+	// spreadTime is how long a new block takes from its checkpoint to nearly all nodes of its slot, in a mesh of
+	// 50,000 nodes under load. Caches that are invited earlier complete no sooner than the slot.
+	spreadTime = 5 * time.Second
 )
 
 // block is one block of the node's slot.
