@@ -32,7 +32,8 @@ func TestOwnersStartBlockIntoSlotThatCannotFindThem(t *testing.T) {
 
 func TestSlotNodeAnswersWalletOnceNewBlockArrives(t *testing.T) {
 	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
-		block, hash := newRecord(t, 10_000)
+		// A smaller block can complete in the same instant as its first segment, and is then rightly reported as held.
+		block, hash := newRecord(t, 300_000)
 		m := startSlot(t, mesh, 1, block.ID().Position(), spreadBehavior(honest, 0))
 		m.announceState(hash)
 		time.Sleep(gossipTime)
