@@ -86,6 +86,64 @@ Waiting for repeated refusals of a block without a slot took `TestBurstForUncach
 Now a slot node invites in that time after 24 wallets, where it usually refuses 2 or 3, and owners do not. **That crowd takes 2.8 s,** still 0.3 more than before.
 In those 8 crowds, 5 of 1,760 reads ended as "not yet available", against 0 of 880 before. The likely cause is that nodes with the new checkpoint hold their reply, and those without it do not.
 
+## On 50,160 nodes
+
+In one run at 7201841e, with 18% of the CPU stolen, a third of the slowest 1% of payloads were blocks that were still spreading. These are medians of the sampled reads by hash on `wifi`, in s of the block's age:
+
+| Block | Nodes know its checkpoint | Early reads get the header | Early reads get the payload |
+| --- | --- | --- | --- |
+| 3 ordinary ones | About 1 | 1.4 to 1.5 | 3.2 to 3.6 |
+| The head after a reorganization | About 1 | 2.3 | 4.5 |
+| The larger block that it replaced, from the reorganization | About 1.5 | 3.1 to 3.9 | 7.4 to 7.9 |
+
+Reads that start seconds apart end together. The first segment is thus everywhere early, and **the rest follows at about 0.5 MB/s.** The reorganized blocks also started 1 to 2 s late, which was not traced.
+
+The temporary harness was rebuilt with `field` links, up to 1,000 nodes of other slots as caches, and 0.52 reads of 550 kB a second per member. 30% of the members were down, and tables knew half of those.
+It has no CPU limit, and its wallets pick slot nodes evenly. Each row is one run. Up to 4 reads per run found no node that answered, and are not counted.
+
+| Guess | Members, and the variant | Half filled, s after the first owner | Finding |
+| --- | --- | --- | --- |
+| Depth and fan-out | 300; 600; 1,200; 2,300 | 0.9; 0.9; 1.3; 1.2 | Too small. At 2,300 the median read takes 1.0 s in the first second, and 0.25 s in the next. No cache is invited |
+| Wallets displace fills | 600, without wallets | 0.9 | Wrong |
+| Caches displace fills | 600, the block 2.5 s late; 314 cache fills, and none | 1.2; 1.2 | Wrong. They gain nothing either: reads are slow for 2.5 s in both |
+| Far owners get the block later | 600, by 8 round trips | 1.9 | Adds 1 s, but the first segment is late too |
+| **Holders send fills slowly** | 1,200, all uplinks in the state in which fills yield to a quarter | 2.6 | **Has the run's pattern.** First segments arrive within 1 s, median reads take 1.4 and then 0.5 s, and 75 caches fill |
+| | The same without wallets | 2.6 | Wallets are not the limit there either |
+
+So the slot's size and its crowd do not explain the run, and a lower rate per holder would. Late probes on a host that lacks CPU could lower it, through `externalDelay` or the learned rate.
+**That is a guess,** because no metric shows the yielding state. It is what stands in the way: the next large run should record that state, the learned rates and the duration of fills, on hosts without steal.
+
+### Caches for a block that is late
+
+The run had 55 cache fills of unconfirmed blocks per 1,000 nodes and 10 s, and such caches admitted 39 reads. In the harness most fills for a late block start when its first 3 s end, while wallets still wait.
+`spreadTime` is therefore 5 s. The runs alternated:
+
+| | 3 s | **5 s** |
+| --- | --- | --- |
+| 300 members, the block 2.5 s late: copies that caches received | 151, 196, 181 | 51, 36, 105 |
+| The same: seconds with reads over 750 ms | 2.2, 2.4, 2.4 | 2.3, 2.2, 2.4 |
+| The cost: p99 of 144 reads a second on 12 members, from the age of 3.2 s, ms | 1,196, 1,081, 1,023 | 1,243, 1,073, 1,216 |
+| 1,200 members whose fills yield, one run: copies that caches received | 75 | 83 |
+
+It saves upload only, and not in the last row, whose fills do not depend on `spreadTime`. The gain on 50,160 nodes is not measured.
+
+`TestSlotNodeAnswersWalletOnceNewBlockArrives` failed in 9 and 35 of 60 runs, with 3 s and 5 s. Its block of 10 kB completed in the same instant as its first segment, so the node could rightly answer "held" where it expects "partial".
+With 300 kB and the same assertions, none of 60 failed.
+
+### Caches for the rest of the day
+
+Those were 86 fills for 77 admitted reads, so they cost more than they serve. Three rules that ignore coinciding refusals were tried as uncommitted switches on the 60 nodes of `TestBurstForUncachedBlock`, with Poisson arrivals.
+The light load is 3 reads of 550 kB a second for 40 s, of which about 30% meet a refusal, as in the run. Its p99 was 0.6 to 0.9 s with any rule, and without caches.
+
+| A block without a slot needs | Fills under the light load, mean (runs) | p99 of 40 reads of 1.1 MB a second, mean in s (runs) |
+| --- | --- | --- |
+| **3 refused wallets, as before** | 11 (4) | 1.79 (9) |
+| Them at 14 a second, or 8 to 12 wallets | 4 (7) | 1.92 (7) |
+| Them at 8 a second, or 12 wallets | 8 (5) | 1.82 (5) |
+| Them at 14 a second, or 12 wallets, or an uplink without spare capacity | 2 (4) | 2.04 (4) |
+
+Three refusals at one holder do not tell a crowd from a coincidence. Each rule that saves much delays a crowd whose promise is 2 s, so the rule stays, and so does that part of the upload.
+
 ## The upload, byte by byte
 
 4,180 nodes with native wallets, after the fault. The rows between nodes are their payload counters with 5% for packet headers.
