@@ -27,9 +27,6 @@ const (
 	offerTimeSlice = 5 * time.Second
 	// maxPostponement is how long a peer may answer offers with "retry" alone before that counts as declining.
 	maxPostponement = time.Minute
-	// A peer stores nothing until its batch is complete. With maxLastCopyBatchSize, concurrent
-	// offers carry mostly different last copies, and together take as long as one full batch.
-	maxLastCopyBatchSize = replication.MaxBatchSize / maxConcurrentOffers
 	// firstPacedOrder puts paced offers after all others.
 	firstPacedOrder = math.MaxUint8 + 1
 )
@@ -181,7 +178,9 @@ func (r *Repairer) takeBatch(peer recipient, queue []uint64) (items []replicatio
 	})
 	sizeLimit := int64(replication.MaxBatchSize)
 	if hasLastCopy {
-		sizeLimit = maxLastCopyBatchSize
+		// A peer stores nothing while its batch is arriving. With this share, concurrent offers carry mostly different
+		// last copies, and together take as long as one full batch. A slow uplink's only offer keeps the full size.
+		sizeLimit /= int64(r.offerLimit)
 	}
 	for queueIndex, distance := range queue {
 		entries := r.listEntries(distance)
