@@ -118,3 +118,59 @@ The method is that of the last rehearsal, with 30% down, on other machines. The 
 **The refusals halved, and the payloads' p99 did not move.** The headers got slower, but one of the 5 live seeds was on a machine that lost 52% of its time to steal, so the run does not show the cause.
 That machine also ran wallets in the second column. Its load generator lagged by 19 s, and 8,035 of its requests failed; the column omits them.
 The ranking by stolen time had not excluded it. Node CPU after the fault was 16.0 ms per fetch there, and 9.9 two minutes later, against 12.6.
+
+## Redirects, announcements and the region search, on 4,180 nodes
+
+Three runs by the same method, each on other machines, with an old file and 30% down. No answer was wrong, and no request failed under a floor of 5 s.
+Several changes are in each column, so their gains by themselves are in [slot-spread](slot-spread.md), [far-regions](far-regions.md), [hot-blocks](hot-blocks.md) and [seed-load](seed-load.md#redirects).
+
+| `wifi`, ms | 25f639cf: only new counters | 015d484c: redirects, announcements, pruned tables | 8461873a: region search, one more admitted read |
+| --- | --- | --- | --- |
+| Stolen | 3% | 12% | 3% |
+| Payload, with a floor of 172 to 176; 576: p50; p99; refused | 266; 1,023; 12% | 272; 964; 12% | 256; 909; 5% |
+| Payload in a block's first 2 s: p50 | 1,170 | 715 | 795 |
+| Payload of a returning wallet in the smallest region: p50; p99 | 528; 1,236 | 363; 1,260 | 313; 1,057 |
+| Recent header | 52; 288 | 54; 300 | 52; 288 |
+| Upload per verified byte; cache fills, kB/s per node | 1.46; 15.6 | 1.37; 4.2 | 1.40; 9.0 |
+| Peers per table | 756 | 501 | 501 |
+
+**A wrong guess:** the first full run blamed the newest blocks by hash on wallets that all ask the same contacts. They did, but only with a current file. Sorting by the block's age showed that most of that tail is the block's first seconds.
+
+## The second full run, at 7201841e
+
+The plan was that of the first, with the old file throughout. No answer was wrong. [The tables](where-the-time-goes.md#7201841e) have the figures.
+
+- **The machines lost 17% of their time to steal,** against 6 to 9%.
+- One machine lost its network during the publishing. Its barrier would have waited 4 minutes, and an attempt to register for it broke the coordinator's count of hosts. The coordinator was restarted and the loads were started by hand, without the phase that waits for slots.
+  The bridges themselves needed no help. Nodes held 8.7 blocks of their slot, against 10.4.
+- The time that this cost left none for the erasure and the hung nodes.
+
+**The seeds no longer collapse.** After the same burst of new wallets, 0.096% failed in the first 35 s, where 35% had in the first 10. With 30% down it was 0.034%, against 8.9%. That still misses 0.01%.
+A table had 1,216 peers, against up to 1,790, and cache fills were 23 kB/s per node, against 55.
+
+### What remains of the tail
+
+| Payloads on `wifi` with 30% down, from half of the wallets | p50; p99, ms | Met a refusal | Share of the slowest 1% |
+| --- | --- | --- | --- |
+| The newest 6 blocks | 361; 4,265 | 39% | 35% |
+| Of those: the first 2 s; the next 2 s | 1,945; 4,593, and 900; 3,609 | 97%; 94% | 14% |
+| The rest of the slots | 304 to 321; 1,348 to 1,528 | 7 to 14% | 16% |
+| The rest of the day | 459 to 467; 1,898 to 2,203 | 27 to 49% | 29% |
+| Older, returning wallets: by hash; by number | 245; 1,247, and 369; 1,913 | 1% | 15% |
+
+- Slot reads meet a third of the earlier refusals. The rest of the day is as before, and needs 20 requests.
+- A new block needed 4 s to fill its slot, against 2 s on 4,180 nodes, and one reorganization 7 s. [The harness](slot-spread.md) does not reproduce that without slow uplinks.
+
+### The rising rate again
+
+| Fetches/s, 20 s each | 20,000 | 40,000 | 60,000 | 80,000 | Then 20,000, for each 10 s |
+| --- | --- | --- | --- | --- | --- |
+| Failed | 0.06% | 0.4% | 2.9%, then 12% | 51%, then 62% | **38; 24; 25; 29%** |
+| Machines busy | 52% | 70% | 90% | 92% | 87; 87; 82; 84% |
+
+**It did not recover within the run,** and was worse than the first, which had a current file and less steal. The generators lagged by 16 s at p99. [Failures followed that lag](recovery-runs.md#a-load-generator-that-lags-f531).
+
+A run of b7684901 on 4,180 nodes, with 17% stolen, rose from 2,200 to 8,800 fetches/s and recorded each machine's wallets over time. 21% failed in the last 10 s of the peak, 3% in the next 10, and then no more than before it.
+**98% of the failures were on the 4 of 15 machines whose generators were saturated.** The other 11 read from the same nodes, and had at most 1% in the intervals that were examined.
+On those 4, the first 10 s after the peak had 35 to 69 requests per fetch, and 83 to 90% of the fetches tried HTTPS. A minute later a tenth still did.
+So a wallet whose own process is starved does several times the work, and thousands of them in one process prolong its starvation. Real wallets share no CPU, but no run has had separate machines for them.

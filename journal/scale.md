@@ -180,3 +180,17 @@ Questions, written before it: does the choice of hosts by stolen time end the fa
 
 Parts took 583 s where block ranges took 734, and cut the inventories during publishing from 13.6 to 2.3 per node and second. That is still 1.7 times the limit.
 The machines were no longer saturated: that bridge saved 30 to 35 blocks/s, which is about 40 MB/s of copies, near the rate of its host's tunnel in earlier runs. Sending fewer copies from the bridges would spread that over all hosts.
+
+### The third run, at 6beb7ca0
+
+Questions: do bridges on all 160 machines publish within 8 minutes, and what are today's latencies? It had 1.5 million blocks, to fit the time that the machines were available, and 12% of their time was stolen.
+
+| Phase | Half; 90%; last | Nodes | Bridges | Other | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Join | 13; 15; 30 s | 710 | 0 | 143 | 1 | 226 | 196 |
+| Publish | 334; 353; 389 s | 551 | 133 | 185 | 7 | 153 | 249 |
+
+That is 3,860 blocks/s against 3,440. In proportion the whole ledger would take 520 s, where 440 to 490 had been calculated, so it still misses its target.
+
+**The load gave no figures.** It had no report about 3 minutes after its start, and the machines were released before anyone looked for the cause. A barrier that waited for a lost machine would fit, but nothing shows it.
+A plain audit during that time checked 12,590 sampled blocks in 60 s.

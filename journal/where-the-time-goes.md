@@ -177,7 +177,9 @@ This has the state machine, cheaper repair, bridges with parts of the ID space, 
 
 ## 50,000 nodes
 
-One run of 992b0c6d with [production's traffic](scale-production.md#the-first-full-run-at-992b0c6d): 50,160 nodes on 240 machines with 1,920 cores, `field` links with envelopes, native clients on 180 machines, and 20% hourly churn.
+### 992b0c6d
+
+One run with [production's traffic](scale-production.md#the-first-full-run-at-992b0c6d): 50,160 nodes on 240 machines with 1,920 cores, `field` links with envelopes, native clients on 180 machines, and 20% hourly churn.
 The rows cover every request that was sent.
 
 | Phase | Half; 90%; last | Limit | Nodes | Bridges | Other | Disk | Stolen | Idle | The last ones |
@@ -204,3 +206,29 @@ A node took 0.56 s of CPU until 90% of the machines had joined. Its table then g
 - With a current file, payloads are within twice their limit at p99: 1.88 on `wifi`, 1.32 on `cellular` and 1.13 on `weak`. Recent headers are at 8 times.
 - A fetch took 11.8 requests, 14.4 + 8.4 ms of CPU, and 1.62 uploaded bytes per verified one. At e161c7d a mesh of this size took 43 requests and 66 + 21 ms, on other traffic and without envelopes.
 - Nodes received 2.2 probes a second under load before the fault, 3.1 in the 45 s after it, and 1.6 after 3 minutes. The mean node had 70 to 77 MB resident, and the largest 444.
+
+### 7201841e
+
+[The same sequence](scale-production.md#the-second-full-run-at-7201841e), with an old file and the burst of new wallets in every load. One machine was lost. **Twice as much time was stolen,** so the tails of the two runs do not compare the builds.
+
+| Phase | Half; 90%; last | Limit | Nodes | Bridges | Other | Disk | Stolen | Idle | The last ones |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join | 18; 25; 41 s | 4 s | 1,309 | 0 | 300 | 1 | 236 | 67 | Slow machines, which lost 10 to 47% to steal |
+| Publish, on the 38 machines that reported | 90; 95; 99 s | About 55 s | 170 | 14 | 50 | 0 | 33 | 37 | Not examined |
+
+| 30,000 fetches/s | Recent header, `wifi` | Payload, `wifi` | Payload, `cellular` | Failed, floor under 5 s | Nodes | Clients | Other | Disk | Stolen | Idle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Limit: p50; p99 | 41; 41 | 190; 588 | 649; 1,713 | | | | | | | |
+| All up, just after the burst | 59; 891 | 351; 3,358 | 856; 4,702 | 0.096% | 422 | 279 | 195 | 2 | 359 | 652 |
+| The 45 s with 30% down | 63; 624 | 373; 2,129 | 891; 3,425 | 0.034% | 499 | 261 | 218 | 2 | 321 | 608 |
+
+| The slowest 1%, with 30% down | Lag + lookup + transfer + hold, ms | Floor | Why |
+| --- | --- | --- | --- |
+| Recent header, `wifi` | 35 + 693 + 0 + 240 | 40 | 55% are new wallets, against 97% before: the others are on starved machines |
+| Payload, `wifi` | 28 + 1,662 + 1,696 + 0 | 220 | 50% met a refusal, and 39% a stalled holder. A third are blocks that were still spreading |
+| Payload, `cellular` | 32 + 1,757 + 3,300 + 3 | 891 | 44% met a refusal, and 55% a stalled holder |
+
+- **Not within twice the limit:** payloads are at 3.6 times on `wifi` and 2.0 on `cellular`, and recent headers at 15. On `weak`, 1.5% failed.
+- **A third of the cores are idle, and the tail is on starved machines.** The two whose wallets fared worst lost over half of their time, and had 27% of the failures. By machine, a `wifi` payload's p99 was 867 at best and about 1,270 at the median, and over 2,000 on a dozen.
+- **What stands in the way on the other machines:** the first 4 s of a block, two referrals and refusals for the rest of the day, and regions without a seed. [The classes](scale-production.md#what-remains-of-the-tail) have the figures.
+- A fetch took 13.8 requests, 16.6 + 8.7 ms of CPU, and 1.45 uploaded bytes per verified one.
