@@ -35,13 +35,14 @@ func (c *Client) searchSignedBlocks(ctx context.Context, hash ledger.Hash) (*con
 	if _, err := c.FetchCheckpoint(ctx); err != nil {
 		return nil, err
 	}
+	// A result shows its own freshness, and only an absence needs that of the checkpoint.
+	// The view is taken afterwards, so that its checkpoint is not older than the fresh one.
+	_, staleErr := c.fetcher.GetFreshCheckpoint(time.Now(), c.fetcher.Now())
 	view, err := c.getIndexView()
 	if err != nil {
 		return nil, err
 	}
 	checkpoint := view.checkpoint
-	// A result shows its own freshness, and only an absence needs that of the checkpoint.
-	_, staleErr := c.fetcher.GetFreshCheckpoint(time.Now(), c.fetcher.Now())
 	blocks := index.Range{First: c.index.setting.FromBlock, End: checkpoint.BlockCount()}
 	if blocks.IsEmpty() {
 		return nil, fmt.Errorf("%w: it starts at block %d", ErrOutsideIndex, blocks.First)

@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -349,5 +351,30 @@ func TestSearchWithAStaleCheckpointReadsOnlyFinalBlocks(t *testing.T) {
 			}
 		}
 		m.requireTransaction(reader, m.finalCount-1, 0)
+	})
+}
+
+// A concurrent fetch replaces the stale checkpoint while the search reads the clock to judge its age.
+func TestFreshCheckpointDoesNotValidateTheSearchOfAStaleOne(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		m := startIndexedMesh(t, mesh, 0)
+		m.finalCount = 20
+		m.publishIndexed(0, 40, 0)
+		time.Sleep(time.Minute)
+		var reader *client.Client
+		reader = newClient(t, mesh, client.Options{Now: func() time.Time {
+			caller, _, _, _ := runtime.Caller(1)
+			if strings.HasSuffix(runtime.FuncForPC(caller).Name(), ".searchSignedBlocks") && len(m.blocks) == 40 {
+				m.publishIndexed(40, 1, 0)
+				_, err := reader.FetchCheckpoint(t.Context())
+				testmesh.RequireNoError(t, err)
+			}
+			return time.Now()
+		}})
+		body, err := ledger.DecodeBody(buildIndexedBlock(t, 40, 0).Body)
+		testmesh.RequireNoError(t, err)
+		piece, err := reader.FindTransaction(t.Context(), body.Transactions[0].Hash())
+		testmesh.RequireNoError(t, err)
+		testmesh.RequireEqual(t, "block hash", piece.Hash, m.hashes[40])
 	})
 }
