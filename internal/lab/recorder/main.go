@@ -1,4 +1,4 @@
-// Command recorder supplies the observations of scripts/promise-check as JSON lines. It judges nothing.
+// Command recorder supplies the observations of test/promises as JSON lines. It judges nothing.
 //
 //	recorder ledger SETTINGS_FILE BLOCK_COUNT   every variant of the blocks of a devnet's source
 //	recorder replay NETWORK_FILE                the results of the requests on standard input

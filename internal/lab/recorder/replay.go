@@ -19,7 +19,7 @@ import (
 	"github.com/nuvola-mesh/nuvola/network"
 )
 
-// request is a line of the trace. scripts/promise-check/workload.py describes the fields.
+// request is a line of the trace. test/promises/workload.py describes the fields.
 type request struct {
 	ID            uint64
 	Time          float64
