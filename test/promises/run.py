@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Records clients' results, disks and operators' commands while the processes of a devnet fail, and then runs check.py.
 
-It takes 12 minutes, with 4 cores for the mesh and 8 for the clients,
+It takes 12 minutes, with 4 cores for the mesh and 4 for the clients,
 and needs nft and a network namespace of its own. See journal/promise-check.md.
 """
 
@@ -245,7 +245,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary_directory", type=pathlib.Path, help="has nuvola, nuvola-lab and recorder")
     parser.add_argument("output_directory", type=pathlib.Path, help="must not exist")
-    parser.add_argument("--client-cores", required=True, help="8 cores for the clients, such as 4-11. The mesh has those of this script")
+    parser.add_argument("--client-cores", required=True, help="4 cores for the clients, such as 4-7. The mesh has those of this script")
     parser.add_argument("--seed", type=int, default=1, help="selects the ledger, the trace and the faulty nodes")
     options = parser.parse_args()
     directory, binaries = options.output_directory.resolve(), options.binary_directory.resolve()
