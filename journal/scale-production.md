@@ -174,3 +174,14 @@ A run of b7684901 on 4,180 nodes, with 17% stolen, rose from 2,200 to 8,800 fetc
 **98% of the failures were on the 4 of 15 machines whose generators were saturated.** The other 11 read from the same nodes, and had at most 1% in the intervals that were examined.
 On those 4, the first 10 s after the peak had 35 to 69 requests per fetch, and 83 to 90% of the fetches tried HTTPS. A minute later a tenth still did.
 So a wallet whose own process is starved does several times the work, and thousands of them in one process prolong its starvation. Real wallets share no CPU, but no run has had separate machines for them.
+
+### Erased and hung, on 4,180 nodes
+
+The same mesh of b7684901 then carried 250 fetches/s. No answer was wrong, and no piece was lost.
+
+| Fault | Fewest live copies: at the fault; at the end | Failed, with a floor under 5 s | Payload on `wifi`: p50; p99 |
+| --- | --- | --- | --- |
+| 40% of the machines erased, for 195 s | 3; at least 12 on disk | 10 of 48,759 | 272; 1,248 |
+| Then 60% of the nodes paused, for 95 s | 1; 8 | 0 of 23,778 | 288; 1,065 |
+
+New blocks kept arriving. No piece had over 30 copies, so [the tiles' surplus](routing-table.md) is gone at this size.

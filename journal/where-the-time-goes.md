@@ -229,6 +229,6 @@ A node took 0.56 s of CPU until 90% of the machines had joined. Its table then g
 | Payload, `cellular` | 32 + 1,757 + 3,300 + 3 | 891 | 44% met a refusal, and 55% a stalled holder |
 
 - **Not within twice the limit:** payloads are at 3.6 times on `wifi` and 2.0 on `cellular`, and recent headers at 15. On `weak`, 1.5% failed.
-- **A third of the cores are idle, and the tail is on starved machines.** The two whose wallets fared worst lost over half of their time, and had 27% of the failures. By machine, a `wifi` payload's p99 was 867 at best and about 1,270 at the median, and over 2,000 on a dozen.
+- **A third of the cores are idle, and the tail is on starved machines.** The two whose wallets fared worst lost over half of their time, and had a quarter of the failures. By machine, a `wifi` payload's p99 was 867 at best and about 1,270 at the median, and over 2,000 on a dozen.
 - **What stands in the way on the other machines:** the first 4 s of a block, two referrals and refusals for the rest of the day, and regions without a seed. [The classes](scale-production.md#what-remains-of-the-tail) have the figures.
 - A fetch took 13.8 requests, 16.6 + 8.7 ms of CPU, and 1.45 uploaded bytes per verified one.
