@@ -70,3 +70,23 @@ Every test that lost lines since 02e42da4 was read, and `docs/guarantees.md`, wh
 - `TestRefusalsCauseFewRequests` is narrower: its wallet has had an answer. With a new wallet the request counts still hold, but the lookup reports no overload, so that it can try entry nodes (F664).
 - `scenario partition --lose-half` kills one node fewer, which is the largest loss after which "saved" may resume. That exactly half sends and never saves is asserted by `TestDrainsThatTheBridgeDidNotSeeNeedTheOperator`, and by no scenario.
 - The others are as strict as before, or stricter.
+
+## A check of the fixes
+
+A second independent, model-run test covered the fixes above and the product code that followed them, up to "Judge the freshness of a search before taking its checkpoint".
+
+| Change | Verdict |
+| --- | --- |
+| F720, F725 | Accepted. Their tests fail without them, and pass with 16 other seeds. One seed cannot fill the later lists from several addresses, because those follow the first address of every seed (by reading) |
+| `TestRedirectsTakeANewWalletAwayFromTheSeeds` | Accepted. It still asserts exact requests, and none after two further lists |
+| F721, F722 | Accepted. Each test fails without its fix. A clock that was set back and has passed the stored time again cannot be detected |
+| F726 | Accepted. Both tests fail with the factor. The replaced test applies the same 4 faults and asserts sent blocks, no further saved one, and recovery by `--expected-nodes`. It no longer promises progress without the operator (F692) |
+| F760 | Accepted in both clients: a search that has seen a stale checkpoint ends with a result or "unavailable". But see F790 |
+| The larger block in `TestSlotNodeAnswersWalletOnceNewBlockArrives` | Accepted. It still fails if the node answers early or only once it has the whole block (by reading), and passes with 16 seeds |
+| The p95 and the mean in `TestMeshRecoversWhenTheTriggerEnds`, `spreadTime`, the lag column | Accepted by reading. The promise check's own code was not reviewed |
+
+**F790, a wrong answer, fixed.** Go's `FindTransaction` took its checkpoint, and then asked whether the newest one was fresh. If one arrived in between, the search of the stale one reported "not found" for a transaction in a newer block.
+The fault was older than F760's fix. The two steps are now in the other order. `TestFreshCheckpointDoesNotValidateTheSearchOfAStaleOne` delivers the checkpoint from the client's clock function, and failed before. That fix has had no independent check.
+The SDK does both steps without yielding.
+
+**F791, not fixed and not reproduced.** `relabelPiece` and the head watch have the same order. There it also needs a reorganization in the new checkpoint, and the block is labeled as not final. Both should judge by the checkpoint that `GetFreshCheckpoint` returns.
