@@ -27,42 +27,46 @@ The first release's node had 2,260 records to migrate at the first SIGKILL after
 A second run, at 95243906, failed twice by the check's own errors. It called the RPC port before that listened. And its lone node had been killed a checkpoint before the others, so it could not prove the 8 blocks of the last peak of the mesh's lease:
 they were "unavailable", which is right for a node that is behind. A run that forced this lag gave the same error, and served every block under a lease of the node's own tree, which the check now uses.
 
+The table is from 7201841e. Its first five rows passed again for all four releases at 5b202ce2, the final product code. The other rows, Chromium and the manual were not repeated.
+
 ## A mesh of e161c7d under load
 
 72 nodes, of which 8 are seeds and entry nodes, 4 signers and a bridge, with 9,000 blocks of 3 kB and a new one of 300 kB every 4 s. A first run had 40 nodes, but a node keeps no slot below 64, so it sent no `AnnounceBlock`.
 Each version's Go client replayed 30 requests a second over UDP and 3 over HTTP, and its SDK 5 in Node.js beside a head subscription. A fifth came from new clients, and every answer was compared with the source.
 Wallets kept the network file with which they started, and today's SDK started from the storage of the old one. Half of the upgraded volunteers kept their old file.
 
-The table is the last run, with p50 / p99 in milliseconds. A block without its 5 confirmations is "not yet available", which is no failure.
+The table is the last run, at 5b202ce2, with p50 / p99 in milliseconds. The host was slower then: the old Go client's median was 9 ms before any upgrade, against 3 in the other runs.
+Several phases exceed 2 s over HTTP, for both versions. In the two earlier runs on 72 nodes, none did. A block without its 5 confirmations is "not yet available", which is no failure.
 
 | Phase, in order | Seconds | Fetches | Failed | Old Go, UDP | Old Go, HTTP | Old SDK | New Go, UDP | New Go, HTTP | New SDK |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| All old | 15 | 546 | 0 | 3 / 30 | 6 / 368 | 7 / 126 |  |  |  |
-| `init-root`; new wallets start | 15 | 1,160 | 0 | 4 / 55 | 7 / 362 | 7 / 118 | 3 / 1,585 | 10 / 1,523 | 8 / 58 |
-| Seeds restart | 10 | 809 | 0 | 4 / 72 | 8 / 363 | 7 / 67 | 4 / 1,570 | 7 / 1,612 | 8 / 222 |
-| Signers and the bridge restart | 12 | 940 | 0 | 4 / 54 | 10 / 363 | 8 / 163 | 4 / 396 | 12 / 374 | 9 / 304 |
-| A rotation, with 8 nodes upgraded | 31 | 2,289 | 0 | 4 / 47 | 7 / 352 | 7 / 108 | 4 / 2,468 | 8 / 350 | 7 / 231 |
-| 28 more restart; the index is turned on | 10 | 787 | 0 | 5 / 63 | 8 / 380 | 20 / 417 | 4 / 363 | 12 / 457 | 17 / 749 |
-| Half old | 35 | 2,751 | 0 | 7 / 155 | 14 / 564 | 33 / 948 | 6 / 86 | 17 / 432 | 35 / 730 |
-| Half old, busy seeds | 15 | 1,102 | 0 | 4 / 104 | 28 / 457 | 42 / 220 | 4 / 90 | 70 / 418 | 52 / 203 |
-| Half old, 30% paused | 50 | 3,882 | 0 | 3 / 56 | 20 / 1,656 | 9 / 73 | 3 / 58 | 12 / 335 | 10 / 179 |
-| Half old, resumed | 10 | 739 | 0 | 3 / 54 | 6 / 634 | 8 / 184 | 3 / 60 | 5 / 373 | 12 / 471 |
-| Half old, a rotation | 23 | 1,756 | 0 | 7 / 158 | 10 / 518 | 17 / 447 | 6 / 155 | 15 / 718 | 19 / 534 |
-| The other 36 restart | 15 | 1,151 | 0 | 7 / 75 | 21 / 460 | 19 / 722 | 6 / 109 | 11 / 495 | 18 / 393 |
-| All new; a renewal | 37 | 1,588 | 0 | 9 / 99 | 14 / 469 | 19 / 404 | 8 / 66 | 25 / 429 | 22 / 472 |
+| All old | 16 | 566 | 0 | 9 / 86 | 21 / 603 | 30 / 378 |  |  |  |
+| `init-root`; new wallets start | 15 | 1,166 | 0 | 7 / 50 | 18 / 565 | 19 / 158 | 7 / 1,655 | 21 / 1,562 | 20 / 316 |
+| Seeds restart | 12 | 915 | 0 | 10 / 121 | 19 / 448 | 22 / 513 | 9 / 1,593 | 21 / 1,351 | 22 / 295 |
+| Signers and the bridge restart | 12 | 969 | 0 | 6 / 61 | 14 / 396 | 17 / 322 | 7 / 389 | 13 / 352 | 24 / 148 |
+| A rotation, with 8 nodes upgraded | 33 | 2,438 | 0 | 9 / 117 | 17 / 616 | 24 / 397 | 11 / 1,449 | 18 / 410 | 27 / 318 |
+| 28 more restart; the index is turned on | 17 | 1,328 | 0 | 14 / 357 | 27 / 706 | 55 / 4,225 | 12 / 221 | 37 / 513 | 54 / 1,782 |
+| Half old | 37 | 2,786 | 0 | 20 / 363 | 44 / 1,035 | 120 / 2,321 | 19 / 253 | 55 / 814 | 128 / 3,149 |
+| Half old, busy seeds | 15 | 1,142 | 0 | 15 / 226 | 70 / 2,298 | 44 / 754 | 17 / 227 | 72 / 596 | 121 / 714 |
+| Half old, 30% paused | 50 | 3,837 | 0 | 15 / 157 | 44 / 2,079 | 39 / 343 | 12 / 137 | 51 / 1,132 | 40 / 383 |
+| Half old, resumed | 10 | 775 | 0 | 13 / 115 | 31 / 830 | 37 / 359 | 12 / 109 | 28 / 492 | 36 / 243 |
+| Half old, a rotation | 23 | 1,648 | 0 | 48 / 774 | 89 / 1,495 | 112 / 2,531 | 69 / 789 | 81 / 2,241 | 116 / 1,623 |
+| The other 36 restart | 32 | 2,453 | 0 | 26 / 432 | 52 / 1,007 | 66 / 1,232 | 23 / 224 | 47 / 600 | 61 / 1,298 |
+| All new; a renewal | 50 | 1,594 | 0 | 16 / 379 | 29 / 899 | 49 / 1,177 | 14 / 133 | 45 / 497 | 41 / 1,216 |
 
 | Run | Nodes | Fetches | Failed or wrong | Copies of a saved piece at the end | Transaction searches, and the unavailable ones |
 | --- | --- | --- | --- | --- | --- |
 | 7201841e | 40 | 16,720 | 0 | 16 to 22 | 87, 7 |
 | 7201841e | 72 | 19,191 | 0 | 16 to 27 | 114, 8 |
 | 95243906 | 72 | 19,500 | 0 | 16 to 24 | 108, 5 |
+| 5b202ce2 | 72 | 21,617 | 0 | 16 to 27 | 84, 5 |
 
-The slowest phases of the first two runs were the old Go client's during the pause on 40 nodes (p99 1,827 ms over UDP and 2,316 over HTTP), and the new one's 1.6 s before the seeds had upgraded: it waits for 3 nodes with a lease, so wallets get the file last.
-Every record on every disk equaled the source, no subscription skipped a head, and a deletion rehearsal passed.
+In the other runs, the slowest phases were the rotation of F781; the old Go client's during the pause on 40 nodes (p99 1,827 ms over UDP and 2,316 over HTTP), and the new one's 1.6 s before the seeds had upgraded: it waits for 3 nodes with a lease, so wallets get the file last.
+Every record on every disk equaled the source, no subscription skipped a head (the longest gap was 16 s), and a deletion rehearsal passed.
 
 - **New messages.** Nodes send `AnnounceBlock`, and wallets `FindEntries`, to slot nodes, which have upgraded. Seeds that were paused for 80 of every 110 ms redirected wallets, in a mesh that was half old.
 - **Old nodes** counted about 9 malformed messages a second each once the transaction index was on, and almost none before. The bridge sends run roots to the closest nodes of any version, which is the likely source.
-- **`get transaction`** was "unavailable" for old blocks for about a minute after the index was turned on, and for 15 s after a rotation, as [documented](../docs/stored-runs.md). One search just after a rotation took 15 s to fail. It was never wrong, and never denied a transaction.
+- **`get transaction`** was "unavailable" for old blocks for about a minute after the index was turned on, and for 20 s after a rotation, as [documented](../docs/stored-runs.md). One search in each of those periods timed out instead, after 20 and 15 s. It was never wrong, and never denied a transaction.
 - **Chromium.** Each version's SDK made 75 fetches of up to 900 kB in a mesh of 32 nodes, half of them old, with WebTransport sessions to both kinds. None failed or rejected a reply.
 
 ## The manual of e161c7d
