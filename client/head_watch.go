@@ -82,6 +82,8 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 				go c.checkLease(ctx, lease.endpoint)
 			}
 			c.fetcher.ObserveCheckpoint(now, evidence)
+			// lag is computed afterwards, so that a newer checkpoint cannot make a stale head count as fresh.
+			_, err = c.fetcher.GetFreshCheckpoint(now, c.fetcher.Now())
 			lag := time.Duration(c.fetcher.GetNewestCheckpoint().Time-evidence.Checkpoint.Time) * time.Millisecond
 			maxWait = wire.MaxHeadWait
 			if uint64(evidence.Checkpoint.Time)-request.KnownTime <= uint64(punctualInterval.Milliseconds()) {
@@ -96,7 +98,7 @@ func (c *Client) watchHeads(ctx context.Context) iter.Seq2[*content.Piece, error
 				continue // The client's newer checkpoint may have replaced this head.
 			}
 			request.KnownHead = wire.ComputeDigest(head.Hash[:])
-			if _, err = c.fetcher.GetFreshCheckpoint(now, c.fetcher.Now()); err != nil {
+			if err != nil {
 				head = nil
 			}
 			if !yield(head, err) {

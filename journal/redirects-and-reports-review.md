@@ -89,4 +89,5 @@ A second independent, model-run test covered the fixes above and the product cod
 The fault was older than F760's fix. The two steps are now in the other order. `TestFreshCheckpointDoesNotValidateTheSearchOfAStaleOne` delivers the checkpoint from the client's clock function, and failed before. That fix has had no independent check.
 The SDK does both steps without yielding.
 
-**F791, not fixed and not reproduced.** `relabelPiece` and the head watch have the same order. There it also needs a reorganization in the new checkpoint, and the block is labeled as not final. Both should judge by the checkpoint that `GetFreshCheckpoint` returns.
+**F791.** `relabelPiece` and the head watch had the same order. There it also needs a reorganization in the new checkpoint, and the block is labeled as not final. Both now judge the freshness first.
+`TestNewerCheckpointDoesNotValidateTheBlockThatItReplaces` covers the fetch; the head watch has no such test. Neither this fix nor F790's had an independent check.

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -41,6 +42,31 @@ func TestBlockThatIsReplacedDuringItsTransferIsFetchedAgain(t *testing.T) {
 		f.requireVerdict(f.openReorganizingRoute(
 			peerGroup{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, ForkNumber: 9},
 			peerGroup{Count: 3, Final: 5, Pending: 6, Unconfirmed: 5}), verdictCase{Request: "number 9", Outcome: "ok", Number: 9})
+	})
+}
+
+// The reorganization arrives while the fetch reads the clock to judge its checkpoint's freshness.
+func TestNewerCheckpointDoesNotValidateTheBlockThatItReplaces(t *testing.T) {
+	testmesh.Run(t, func(t *testing.T, mesh *testmesh.Mesh) {
+		f := newVerdictFixture(t, mesh)
+		route := f.openReorganizingRoute(
+			peerGroup{Count: 3, Final: 5, Pending: 5, Unconfirmed: 5, ForkNumber: 9},
+			peerGroup{Count: 3, Final: 5, Pending: 6, Unconfirmed: 5})
+		reorganize := f.onStep
+		var verifiedEvent atomic.Pointer[fetch.TraceEvent]
+		var isVerified atomic.Bool
+		f.onStep = func(event fetch.TraceEvent) {
+			if event.Step == fetch.StepVerified && !isVerified.Swap(true) {
+				verifiedEvent.Store(&event)
+			}
+		}
+		f.fetcher.Now = func() time.Time {
+			if event := verifiedEvent.Swap(nil); event != nil {
+				reorganize(*event)
+			}
+			return time.Now()
+		}
+		f.requireVerdict(route, verdictCase{Request: "number 9", Outcome: "ok", Number: 9})
 	})
 }
 

@@ -190,6 +190,8 @@ func (m *Machine) replacePiece(now time.Time) {
 func (m *Machine) relabelPiece(now time.Time, proof Outcome, hasAged bool) {
 	s := &m.sequence
 	piece := s.piece.Piece
+	// newest is read afterwards, so that it is not older than the fresh checkpoint.
+	staleErr := m.checkFreshness(now)
 	newest := m.config.Memory.GetNewestCheckpoint()
 	if !proof.Piece.Finalized && (hasAged || piece.Number >= proof.Evidence.Checkpoint.CountSharedBlocks(newest)) {
 		s.stage = stageProof
@@ -207,8 +209,8 @@ func (m *Machine) relabelPiece(now time.Time, proof Outcome, hasAged bool) {
 	piece.Confirmations = current.CountConfirmations()
 	if !s.mustBeCanonical || piece.Finalized {
 		m.finish(s.piece)
-	} else if err := m.checkFreshness(now); err != nil {
-		m.finish(Outcome{Err: err})
+	} else if staleErr != nil {
+		m.finish(Outcome{Err: staleErr})
 	} else if minCount := *m.config.Confirmations; piece.Unconfirmed && piece.Confirmations < minCount {
 		m.skipBlock(now, fmt.Errorf("%w: block %d has %d confirmations after a reorganization, expected %d",
 			lookup.ErrNotYetAvailable, piece.Number, piece.Confirmations, minCount))
