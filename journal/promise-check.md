@@ -420,7 +420,8 @@ In the bursts, 96% of the fetches got a "busy" reply, and caches received 239 MB
 ## Sixth check
 
 A model that wrote none of the product listed the promises, and wrote [test/promises](../test/promises). It adds leases, slots, recent headers, items, the index, the monitor, deletion audits, and old and empty disks.
-**No answer was wrong, no saved record was lost except by erasing all of its holders, and no cap was exceeded.**
+**In four runs no answer was wrong, no saved record was lost except by erasing all of its holders, and no cap was exceeded.
+No run passed as a whole: the last one missed P3 in 6 of 15 phases and failed 115 of 19,721 fetches, on saturated cores, and its monitor called a block lost that was not.**
 
     (cd sdk/js && npm ci && npm run build) && go build -o bin/ ./cmd/... ./internal/lab/recorder
     unshare --net sh -c 'ip link set lo up && taskset -c 0-3 test/promises/run.py bin /tmp/record --client-cores 4-7'    # 12 minutes
@@ -441,9 +442,9 @@ A model that wrote none of the product listed the promises, and wrote [test/prom
 | A | 9de9151a | The clients shared the mesh's cores. The SDK's one process was minutes late from the start. From second 300, [F760](bugs/f760-index-queries-under-faults.md) had saturated the cores, and the Go process never caught up. **Failed**, and its latencies are void |
 | B | 2c2c99a0 | The clients got cores of their own and 16 processes, but a test suite ran on all cores, at a load average of 170. The SDK was up to 200 s late. **Failed**, and its latencies are void |
 | C | 9b05dde6 | With the fix of F760, and the SDK's index queries in processes and clients of their own. Other meshes ran on other cores. Scheduling lag: 61 ms at p99 |
-| Final | 5b202ce2 | As C |
+| Final | 5b202ce2 | As C, beside the scenarios, at a load average of up to 370 and with 18 to 23% steal in one sample of the mesh's cores. Scheduling lag: 262 ms at p99. It precedes the fix of F790, which moves one read in `FindTransaction` |
 
-The rates, faults and seed are the same in all four. Three rules of the checker were wrong, and were corrected after B. All columns use the corrected ones, which no second person has checked:
+The rates, faults and seed are the same in all four. Three rules of the checker were wrong, and were corrected after B. All columns use the corrected ones, which have had no independent check:
 
 - A deletion that the sampler saw just after the total kill was judged by the processes that ran then: 105 in B. It is now judged by those that ran at either of the two samples.
 - The cursor passes a block a minute after it is saved, so it passed 2 whose holders had been erased since. After the erasure, a record must have reached 8 disks at some time.
@@ -455,71 +456,71 @@ A cell has the observations, the violations in bold, and in parentheses the wors
 
 | Promise | A | B | C | Final |
 | --- | --- | --- | --- | --- |
-| P1 a piece equals the source's | 51,011 | 75,007 | 76,799 |  |
-| P1 an RPC block has the source's transactions | 424 | 1,415 | 1,569 |  |
-| P1 an absent index is past the end | 585 | 685 | 677 |  |
-| P1 find: the transaction and receipt are the source's | 944 | 1,684 | 1,681 |  |
-| P1 item: the transaction and receipt are the source's | 3,768 | 4,526 | 4,644 |  |
-| P1 the block is the requested one | 31,737 | 38,392 | 38,679 |  |
-| P2, K23 the cursor passes only records that reached 8 disks | 1,436 | 1,436 | 1,420 |  |
-| P2, O4 8 copies at the end | 1,436 (15) | 1,436 (14) | 1,420 (14) |  |
-| P2, P6 every saved record stays on a disk | 1,050 (13) | 878 (13) | 975 (11) |  |
-| P3 a phase's p99 is under 2 s | 15; **12** | 15; **13** | 15; **2** |  |
-| P3, K29 a saved piece is returned | 18,158; **594** | 20,856; **72** | 21,613; **2** |  |
-| P4 a replaced block by number, within 46 s | 131 (1.31) | 272 (1.56) | 279 (1.78) |  |
-| P4 latest has no successor of 2 minutes | 3,320 (55.7) | 4,589 (57.4) | 4,641 (57) |  |
-| P4, L3, L24 not_found only under 2 minutes | 553 (39) | 889 (40) | 960 (42.3) |  |
-| P4, L3, L24 not_yet_available only under 2 minutes | 2,338 (48.4) | 4,635 (53.6) | 5,071 (55) |  |
-| P5, K9 a directory is within its cap | 123,840 (0.899) | 107,712 (0.91) | 104,928 (0.888) |  |
-| K1, K12 a stored record equals the source's | 29,515 | 28,105 | 28,456 |  |
-| K4 8 reachable copies within 2 minutes | 1,050 (44.7) | 878 (44.6) | 975 (44.6) |  |
-| K5 a deletion leaves 8 running holders on its side | 9,575 (8) | 9,779 (10) | 7,038 (8) |  |
-| K6 a cut-off node deletes no saved record until it restarts | 2,968 | 2,954 | 2,982 |  |
-| K21, K26 renewal, rotation and republication exit with 0 | 3 | 3 | 3 |  |
-| K24 no block is saved without a quorum | 90 | 89 | 90 |  |
-| L1 no verdict without a fresh checkpoint | 531 | 693 | 861 |  |
-| L2 final blocks need no fresh checkpoint | 605 | 567 | 709 |  |
-| L4 no block that the client has seen replaced | 394 | 489 | 534 |  |
-| L5 by default, unconfirmed only by hash | 14,654 | 17,620 | 17,483 |  |
-| L5 labels do not overstate | 51,011 | 75,007 | 76,799 |  |
-| L8 a range is one chain, or an error | 247 | 443 | 451 |  |
-| L9 a subscription runs to the end | 24; **16** (417) | 24 (65.5) | 24 (20.5) |  |
-| L9 heads: in order, with each replacement | 1,560 | 2,415 | 2,688 |  |
-| L9 watch: in order, with each replacement | 1,495 | 2,702 | 2,762 |  |
-| L10 every request ends once | 57,774; **11,013** | 57,984; **747** | 57,861 |  |
-| O1, O3 without a quorum: neither a pass nor a loss | 2 | 2 | 2 |  |
-| O2, O4 a block that passes an audit has 12 copies | 4,519 (12) | 4,495 (12) | 4,443 (12) |  |
-| O21 an audit exits with 0 if and only if it passes | 5 | 5 | 5 |  |
-| Every error is a documented one, and no conflict | 10,584 | 12,219 | 12,488 |  |
-| Index: a history equals a scan | 520 | 796 | 805 |  |
-| Index: a watched block equals a scan | 1,507 | 2,714 | 2,774 |  |
-| Index: no indexed block is called outside the index | 1,340; **1** | 1,312; **48** | 1,344; **6** |  |
-| Monitor: `lost` if and only if blocks are | 5 | 5 | 5 |  |
-| Monitor: a lost block has no copy | 5 | 1 | 5 |  |
-| No process exits by itself | 10 | 11 | 11 |  |
+| P1 a piece equals the source's | 51,011 | 75,007 | 76,799 | 76,213 |
+| P1 an RPC block has the source's transactions | 424 | 1,415 | 1,569 | 1,533 |
+| P1 an absent index is past the end | 585 | 685 | 677 | 624 |
+| P1 find: the transaction and receipt are the source's | 944 | 1,684 | 1,681 | 1,581 |
+| P1 item: the transaction and receipt are the source's | 3,768 | 4,526 | 4,644 | 4,624 |
+| P1 the block is the requested one | 31,737 | 38,392 | 38,679 | 37,788 |
+| P2, K23 the cursor passes only records that reached 8 disks | 1,436 | 1,436 | 1,420 | 1,440 |
+| P2, O4 8 copies at the end | 1,436 (15) | 1,436 (14) | 1,420 (14) | 1,440 (14) |
+| P2, P6 every saved record stays on a disk | 1,050 (13) | 878 (13) | 975 (11) | 811 (14) |
+| P3 a phase's p99 is under 2 s | 15; **12** | 15; **13** | 15; **2** | 15; **6** |
+| P3, K29 a saved piece is returned | 18,158; **594** | 20,856; **72** | 21,613; **2** | 19,721; **115** |
+| P4 a replaced block by number, within 46 s | 131 (1.31) | 272 (1.56) | 279 (1.78) | 201 (8.05) |
+| P4 latest has no successor of 2 minutes | 3,320 (55.7) | 4,589 (57.4) | 4,641 (57) | 4,587 (57.2) |
+| P4, L3, L24 not_found only under 2 minutes | 553 (39) | 889 (40) | 960 (42.3) | 1,123 (43) |
+| P4, L3, L24 not_yet_available only under 2 minutes | 2,338 (48.4) | 4,635 (53.6) | 5,071 (55) | 5,270 (55.7) |
+| P5, K9 a directory is within its cap | 123,840 (0.899) | 107,712 (0.91) | 104,928 (0.888) | 93,216 (0.903) |
+| K1, K12 a stored record equals the source's | 29,515 | 28,105 | 28,456 | 27,966 |
+| K4 8 reachable copies within 2 minutes | 1,050 (44.7) | 878 (44.6) | 975 (44.6) | 811 (44.4) |
+| K5 a deletion leaves 8 running holders on its side | 9,575 (8) | 9,779 (10) | 7,038 (8) | 7,627 (9) |
+| K6 a cut-off node deletes no saved record until it restarts | 2,968 | 2,954 | 2,982 | 2,786 |
+| K21, K26 renewal, rotation and republication exit with 0 | 3 | 3 | 3 | 3 |
+| K24 no block is saved without a quorum | 90 | 89 | 90 | 82 |
+| L1 no verdict without a fresh checkpoint | 531 | 693 | 861 | 838 |
+| L2 final blocks need no fresh checkpoint | 605 | 567 | 709 | 695 |
+| L4 no block that the client has seen replaced | 394 | 489 | 534 | 487 |
+| L5 by default, unconfirmed only by hash | 14,654 | 17,620 | 17,483 | 17,350 |
+| L5 labels do not overstate | 51,011 | 75,007 | 76,799 | 76,213 |
+| L8 a range is one chain, or an error | 247 | 443 | 451 | 455 |
+| L9 a subscription runs to the end | 24; **16** (417) | 24 (65.5) | 24 (20.5) | 24 (92.9) |
+| L9 heads: in order, with each replacement | 1,560 | 2,415 | 2,688 | 2,646 |
+| L9 watch: in order, with each replacement | 1,495 | 2,702 | 2,762 | 2,608 |
+| L10 every request ends once | 57,774; **11,013** | 57,984; **747** | 57,861 | 57,753 |
+| O1, O3 without a quorum: neither a pass nor a loss | 2 | 2 | 2 | 2 |
+| O2, O4 a block that passes an audit has 12 copies | 4,519 (12) | 4,495 (12) | 4,443 (12) | 4,596 (12) |
+| O21 an audit exits with 0 if and only if it passes | 5 | 5 | 5 | 5 |
+| Every error is a documented one, and no conflict | 10,584 | 12,219 | 12,488 | 13,434 |
+| Index: a history equals a scan | 520 | 796 | 805 | 710 |
+| Index: a watched block equals a scan | 1,507 | 2,714 | 2,774 | 2,620 |
+| Index: no indexed block is called outside the index | 1,340; **1** | 1,312; **48** | 1,344; **6** | 1,498; **190** |
+| Monitor: `lost` if and only if blocks are | 5 | 5 | 5 | 5 |
+| Monitor: a lost block has no copy | 5 | 1 | 5 | 2; **1** |
+| No process exits by itself | 10 | 11 | 11 | 11 |
 
 Fetches of saved blocks by phase. The p99 is that of Go over UDP, Go with UDP blocked, the SDK and JSON-RPC. P3 is not applied to the phases at seconds 320, 500 and 560, but it is to the hostile one.
 
 | Second | Phase | C: fetches; failed | C: p99, ms | Final: fetches; failed | Final: p99, ms |
 | --- | --- | --- | --- | --- | --- |
-| 0 | No fault | 644; 0 | 312; 727; 1,064; 356 |  |  |
-| 15 | 30% and a signer killed | 2,072; 0 | 309; 413; 233; 267 |  |  |
-| 65 | Back with old, empty and intact disks | 1,102; 0 | 278; 512; 240; 270 |  |  |
-| 90 | 30% and a signer paused; bridge back with an old disk | 1,764; 0 | 340; 1,489; 322; 280 |  |  |
-| 130 | Resumed | 634; 0 | 267; 393; 281; 260 |  |  |
-| 145 | 30% cut off from nodes and bridge, not from clients | 3,346; 0 | 275; 550; 264; 269 |  |  |
-| 225 | Healed | 614; 0 | 240; 420; 285; 261 |  |  |
-| 240 | One signer cut off and one killed | 2,632; 0 | 267; 486; 301; 280 |  |  |
-| 305 | Both back with old disks | 592; 0 | 2,778; 3,829; 3,696; 1,430 |  |  |
-| 320 | Every process killed at second 330; bridge erased | 1,348; **7** | 9,103; 8,547; 6,421; infinite |  |  |
-| 351 | From 15 s after the restart | 720; 0 | 535; 3,729; 1,221; 469 |  |  |
-| 370 | 30% forge, withhold or replay | 2,598; **2** | 914; 8,604; 12,978; 781 |  |  |
-| 430 | Honest again | 679; 0 | 326; 754; 480; 273 |  |  |
-| 445 | 30% paused during a renewal and a rotation | 1,490; 0 | 492; 1,902; 754; 470 |  |  |
-| 480 | Resumed with the retired lease | 884; 0 | 387; 7,407; 513; 293 |  |  |
-| 500 | 60% paused | 2,575; 0 | 958; 1,772; 813; 1,486 |  |  |
-| 560 | All holders of one block erased; republished | 1,495; **2** | 597; 626; 546; infinite |  |  |
-| 595 | After the republication | 1,842; 0 | 556; 1,437; 1,383; 567 |  |  |
+| 0 | No fault | 644; 0 | 312; 727; 1,064; 356 | 645; 0 | 515; 842; 3,288; 985 |
+| 15 | 30% and a signer killed | 2,072; 0 | 309; 413; 233; 267 | 2,165; 0 | 415; 696; 517; 389 |
+| 65 | Back with old, empty and intact disks | 1,102; 0 | 278; 512; 240; 270 | 1,107; 0 | 512; 794; 1,629; 976 |
+| 90 | 30% and a signer paused; bridge back with an old disk | 1,764; 0 | 340; 1,489; 322; 280 | 1,751; 0 | 564; 4,558; 1,900; 488 |
+| 130 | Resumed | 634; 0 | 267; 393; 281; 260 | 636; 0 | 375; 1,479; 737; 473 |
+| 145 | 30% cut off from nodes and bridge, not from clients | 3,346; 0 | 275; 550; 264; 269 | 3,340; 0 | 374; 697; 704; 536 |
+| 225 | Healed | 614; 0 | 240; 420; 285; 261 | 600; **13** | infinite; infinite; infinite; 5,302 |
+| 240 | One signer cut off and one killed | 2,632; 0 | 267; 486; 301; 280 | 2,691; 0 | 580; 1,775; 1,359; 830 |
+| 305 | Both back with old disks | 592; 0 | 2,778; 3,829; 3,696; 1,430 | 599; **21** | infinite; infinite; infinite; 8,606 |
+| 320 | Every process killed at second 330; bridge erased | 1,348; **7** | 9,103; 8,547; 6,421; infinite | 1,359; **35** | infinite; infinite; infinite; infinite |
+| 351 | From 15 s after the restart | 720; 0 | 535; 3,729; 1,221; 469 | 720; **8** | 7,260; infinite; infinite; infinite |
+| 370 | 30% forge, withhold or replay | 2,598; **2** | 914; 8,604; 12,978; 781 | 2,444; **21** | 3,975; infinite; infinite; 4,056 |
+| 430 | Honest again | 679; 0 | 326; 754; 480; 273 | 661; 0 | 495; 1,012; 617; 1,034 |
+| 445 | 30% paused during a renewal and a rotation | 1,490; 0 | 492; 1,902; 754; 470 | 1,499; **6** | 1,647; infinite; 2,919; 2,245 |
+| 480 | Resumed with the retired lease | 884; 0 | 387; 7,407; 513; 293 | 861; **46** | infinite; infinite; infinite; infinite |
+| 500 | 60% paused | 2,575; 0 | 958; 1,772; 813; 1,486 | 2,566; **1** | 1,263; 3,703; 6,848; 614 |
+| 560 | All holders of one block erased; republished | 1,495; **2** | 597; 626; 546; infinite | 3,221; **5** | 1,492; 8,064; 10,161; 4,796 |
+| 595 | After the republication | 1,842; 0 | 556; 1,437; 1,383; 567 | 2; 0 | 96; nan; nan; nan |
 
 ### Findings
 
@@ -528,7 +529,9 @@ Fetches of saved blocks by phase. The p99 is that of Go over UDP, Go with UDP bl
 3. **Indexed blocks are called "outside the index"** after a rotation (F762).
 4. **A deletion audit can fail just after the republication that it asked for.** In A, every block had 16 copies, but 248 were in the cores of the erased nodes, which [wait 40 s](../docs/placement.md#space) before they take further copies. That errs on the safe side.
 5. Erasing all holders of a block loses it, as expected. The audit and the monitor reported that, clients never called it absent, and the republication restored it. In C, queries whose index page was erased too still failed 80 s later, while the bridge built that run again.
-
+6. **The final run failed fetches in six phases that P3 is applied to,** among them the first seconds after a heal, after the signers' return and after paused nodes resumed, with every node up, and 6 with 30% paused during the rotation. K29 did not hold either.
+   Most say "no node answered", and the sampler was up to 5 s late then, so the mesh was short of CPU and probably shedding. Run C failed 2 with the same load. One run does not separate the steal from the commits in between, and it was not repeated.
+7. **The monitor reported block 311 as lost** in the final run (F764). It had 1 copy when the round of 37 s began, and 8 before it ended. A record that cannot be downloaded and has under 8 claims [counts as lost](../docs/monitor.md#a-round), which is the likely cause.
 
 ### Promises outside the record
 

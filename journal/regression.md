@@ -273,3 +273,19 @@ One run each on 4 cores of a busy machine, mostly two or three at a time. No com
 
 **`--lose-half` was wrong, and is changed.** Since e64c60da no wait lets a bridge take 50% or fewer of its nodes for the mesh, so that only one side of a partition resumes. The option killed exactly half of an even count, and so could not pass.
 It now kills the most nodes that leave a majority, with the same limits.
+
+## The scenarios of the sixth promise check
+
+`test/promises/scenarios.sh`, one run per pass, on a shared machine: 96 nodes on 2 to 4 cores, and for `chosen-ids` 300 on 8 and then 6. No fetch failed or was wrong, and no run violated P1, P2, P4 or P5.
+The first pass is of ac7b4acc for the first three, and of 9de9151a for the others. The second is of 5b202ce2, at a load average of up to 370, with 3 to 15% steal in one sample. Times are in ms.
+
+| Scenario | First pass: requests; p99 | Second pass: requests; p99; scheduling lag at p99 |
+| --- | --- | --- |
+| `byzantine` | 4,159; 427 | 4,159; 522; 75 |
+| `flash` | 347; **crowd 2,348, other blocks 1,427**, beside a build on its cores | 347; **crowd 2,313, and P3 violated at 2,213**; 147 |
+| `tip` | 1,466; 597, and 1,144 for young blocks | 1,466; 750, and **2,111 for young blocks**; 200 |
+| `chaos` | 8,601; 324 | 9,147; 515; 73 |
+| `finality` | 12,812; 310 | 12,812; 586; 98 |
+| `chosen-ids` | 28,423; 799 | 40,518; **4,522, and P3 violated**; 2,138 |
+
+`flash` is F370. The misses of `tip` and `chosen-ids` came with saturated cores, but were not repeated on quiet ones, so a regression is not excluded.

@@ -26,7 +26,7 @@ A query could read one block first, and start the others only after an answer. T
 ## F762: "outside the index" for indexed blocks (open)
 
 Nodes drop the roots of stored runs at a rotation, as [documented](../../docs/stored-runs.md). Three of them then "know no run", which a client reports as `ErrOutsideIndex`. That matches `ErrUnavailable`, but it reads as permanent, and ends a wait or a subscription's catch-up.
-It lasted 36 and 40 s in two runs, and occurred once 16 s after a restart of all nodes. A client could give plain `ErrUnavailable` for any block from `from_block` on.
+It lasted 36 and 40 s in two runs, and until the end, over 200 s, in one on saturated cores. It occurred once 16 s after a restart of all nodes. A client could give plain `ErrUnavailable` for any block from `from_block` on.
 
 ## F763: CPU of a search in the SDK (open)
 
