@@ -62,7 +62,7 @@ race-virtual-time: install-tools
 	CGO_ENABLED=1 go test -race -timeout 20m -cpu 1 $$($(LIST_TEST_IMPORTS) | grep -E '$(SYNCTEST_IMPORTS)' | cut -d ' ' -f 1 | grep -v $(LONG_PACKAGES:%=-e '/nuvola/%$$'))
 
 # On one thread, each of these packages would take over 5 minutes, so each test gets a process.
-LONG_PACKAGES = client internal/fetch internal/node internal/node/handoff internal/node/repair internal/node/serving
+LONG_PACKAGES = client internal/fetch internal/node internal/node/handoff internal/node/repair internal/node/serving internal/publish/bridge
 race-long: install-tools
 	CGO_ENABLED=1 go test -race -timeout 0 -cpu 1 -exec "'$(CURDIR)/scripts/run-each-test.sh'" $(LONG_PACKAGES:%=./%)
 

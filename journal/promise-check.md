@@ -419,7 +419,7 @@ In the bursts, 96% of the fetches got a "busy" reply, and caches received 239 MB
 
 ## Sixth check
 
-A model that wrote none of the product listed the promises, and wrote [test/promises](../test/promises). It adds leases, slots, recent headers, items, the index, the monitor, deletion audits, and old and empty disks.
+A model that wrote none of the product listed the promises, and wrote `test/promises`. It adds leases, slots, recent headers, items, the index, the monitor, deletion audits, and old and empty disks.
 **In four runs no answer was wrong, no saved record was lost except by erasing all of its holders, and no cap was exceeded.
 No run passed as a whole: the last one missed P3 in 6 of 15 phases and failed 115 of 19,721 fetches, on saturated cores, and its monitor called a block lost that was not.**
 
