@@ -289,3 +289,45 @@ The first pass is of ac7b4acc for the first three, and of 9de9151a for the other
 | `chosen-ids` | 28,423; 799 | 40,518; **4,522, and P3 violated**; 2,138 |
 
 `flash` is F370. The misses of `tip` and `chosen-ids` came with saturated cores, but were not repeated on quiet ones, so a regression is not excluded.
+
+## ce2abea7 against e161c7d
+
+`scenario production --link field --dir /dev/shm/r`, three runs each, in turns, with the columns and the machine type of [the runs above](#runs-of-scenario-production). 6ea45e3 is the product of e161c7d with this scenario.
+No fetch of 34,378 in a run failed or was wrong, and P1, P2, P4 and P5 held.
+
+| Commit | Requests per fetch | Upload per byte | CPU ms, nodes + clients; steal | Recent header, `wifi`: p50; p99 | Payload p99 over its floor's: native; all clients | First header: requests; p99 | Largest node; volunteer, MB | p99 with a floor under 1 s | Missed targets |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 6ea45e3 | **28.6** | **2.15** | 31.5 + 28.3; 3.6% | **99; 804** | **1.76**, 1.29, 1.14; **3.94, 2.31, 2.02** | **24.9**; 1,527 | **269; 112** | **2,040** | 11 |
+| 6ea45e3 | **28.8** | **2.12** | 24.7 + 24.1; 0% | **98; 805** | **1.74**, 1.19, 1.12; **3.47, 2.39, 1.83** | **25.2**; 1,521 | **293; 114** | **2,035** | 11 |
+| 6ea45e3 | **28.9** | **2.19** | 28.5 + 26.3; 0.1% | **98; 801** | **2.46**, 1.24, 1.20; **3.73, 2.32, 2.02** | **25.1**; 1,534 | **260; 107** | **2,078** | 11 |
+| ce2abea7 | 9.1 | **1.64** | **20.5 + 19.2**; 0% | 50; 284 | 1.24, 1.13, 1.12; **2.25**, 1.28, 1.14 | 7.6; 945 | 98; 98 | 1,361 | 2 |
+| ce2abea7 | 9.2 | **1.71** | **20.9 + 18.6**; 0% | 50; 284 | 1.28, 1.11, 1.14; **2.27, 1.33**, 1.30 | 7.7; 930 | 100, rounded | 1,369 | 3 |
+| ce2abea7 | 9.2 | **1.66** | **19.3 + 18.2**; 0.1% | 50; 284 | 1.20, 1.12, 1.05; **2.08**, 1.23, 1.12 | 7.6; 915 | **104; 104** | 1,343 | 3 |
+| 02fbba22, `--polls` with envelopes, on another machine | 8.6 | **1.62** | 6.4 + 7.0 per fetch or poll; 0% | 49; 283 | 1.10, 1.10, 1.14; **2.08**, 1.28, 1.16 | 7.7; 868 | **103; 103** | Not recorded | 5 |
+
+- **The median CPU per fetch is 0.72 times that of e161c7d, against a target of a third.** The clients' part includes gains of the lab's link emulator. A whole run, with its setup, took as much CPU as before: 4,755 to 5,158 s, against 4,604 to 5,543.
+- **Worse:** the median node has 84 MB, against 70 to 71. Against the earlier runs of fdce254b, which did not alternate with these, a first header's p99 rose from 759-885 ms, and the upload did not fall.
+- The first run of 6ea45e3 waited 588 s for its host's cores, and the others at most 35.
+- **Polls** took 91; 460 ms before the fault and 93; **600** after it, at 5.8 requests each. None of that run's 101,177 requests failed or was wrong. The recorded figures show only four of its five misses.
+
+## 02fbba22 against e161c7d
+
+`peak --nodes 400 --blocks 1500 --churn 20% --duration 40s --dir /dev/shm/r`, three runs each, in turns, on 32 cores with at most 0.2% steal. No fetch of 29,735 in a run failed or was wrong, and P1 to P5 held.
+
+| Commit | p50 | p99 | CPU per fetch, ms (limit 6) | Of that, in nodes |
+| --- | --- | --- | --- | --- |
+| e161c7d | 177, 177, 177 | 311, 309, 310 | **10.5, 10.1, 10.6** | 6.9, 6.7, 7.0 |
+| 02fbba22 | 93, 93, 93 | 325, 323, 326 | **10.8, 9.5, 9.7** | 7.6, 6.5, 6.7 |
+
+**The p99 is 14 ms worse in every pair, and these runs establish no gain in CPU,** against a target of 0.4 times. The comparison with the baseline 18d297e and the long `flash` were not repeated.
+
+`recovery --nodes 400 --trigger delay-30,pause,load` ran once at 02fbba22 on that machine, with 0.1% steal, and passed. No answer was wrong, and P1, P2, P4 and P5 held.
+
+| Trigger | p99 before; during; after | Failed during; after | Recovery, s | Generator's lag, p99 | Worst requests per fetch over the usual 8.1 (limit 3) |
+| --- | --- | --- | --- | --- | --- |
+| `delay-30` | 331; 532; 338 | 0; 0 | 2 | 2 | 1.43 |
+| `pause` | 331; infinite; 331 | 4,014; 0 | 3 | 2 | 2.38 |
+| `load` | 331; infinite; 358 | 11,163; 0 | 8 | 5,089 | 2.00 |
+
+Under `load`, the cores of both the nodes and the generator were full. The p99 lag in each 5 s from its start was 0.6, 8.2, 9.6, 6.1 and 1.2 s, then 2 ms, and the p99 latency returned to 344 ms in that same interval.
+That fits [the explanation of F531](recovery-runs.md#a-load-generator-that-lags-f531), but one pass does not close it.

@@ -126,6 +126,30 @@ With 30% down, the machine was 23 to 27% in user mode, 11 to 12% in the system a
 - **Memory** of the largest node fell from 201-221 to 96-98 MB.
 - **[One later run](regression.md#23520069), of 23520069 with envelopes, did not repeat the gain on `wifi`:** the p99 of a payload was 835, and 1,776 in a page. Its largest node had 104 MB.
 
+## ce2abea7 in `scenario production`
+
+The method is the same, with `--link field`. [The record](regression.md#ce2abea7-against-e161c7d) has the three runs and those of e161c7d between them.
+
+| Fetch | All up: p50; p99 | 30% down: p50; p99 | Limit, 30% down | The slowest 1% with 30% down: lookup + transfer + hold, of a floor | Why |
+| --- | --- | --- | --- | --- | --- |
+| Recent header, native, `wifi` | 49-50; 278-280 | 50; 284 | 40; 40 | 179-250 + 0 + 91-121, of 40 | 88 to 100% are new clients |
+| The same, `cellular` | 94; 353-356 | 95; 378-379 | 81; 81 | Not recorded | |
+| Recent header, page, `wifi` | 51; 728-730 | 53; 728-733 | 40; 120 | Not recorded | |
+| Old header, native, `wifi` | 100-101; 325-341 | 99-100; 419-516 | 80; 270 | Not recorded | |
+| Payload, native, `wifi` | 229-235; 552-611 | 238-242; 700-744 | 186; 578-581 | 290-319 + 431-482 + 11-19, of 201-246 | 67 to 76% are new clients, and a holder refused 14 to 33% |
+| The same, `cellular` | 717-721; 1,763-1,890 | 688-690; 1,773-1,812 | 642-650; 1,597 | 425-492 + 1,011-1,245 + 15-51, of 792-919 | 72 to 94% are new clients, and 6 to 17% stalled |
+| The same, `weak` | 2,868-2,922; 8,297-9,225 | 2,785-2,921; 8,174-8,905 | 2,552-2,590; 7,327-7,810 | 663-782 + 4,609-5,796 + 0, of 3,565-4,581 | The downlink |
+| Payload, page, `wifi` | 322-326; 965-1,186 | 346-355; 833-1,150 | 210; 620-633 | 623-756 + 336-1,158 + 14-66, of 379-441 | 50 to 60% are new pages, 30 to 60% used HTTPS, and 20 to 90% a far gateway |
+| The same, `cellular` | 699-708; 1,947-1,979 | 752-753; 2,033-2,245 | 621-630; 1,673-1,674 | Not recorded | |
+
+With 30% down, the machine was 22 to 25% in user mode, 11 to 15% in the system and 62 to 66% idle, with no I/O wait and at most 0.1% steal. The comparisons are with e161c7d.
+
+- **Within twice the limit at p99:** every payload in the table, and old headers. **Not within it:** recent headers, at 7 times on `wifi`, 4.7 on `cellular` and 6 in a page. A page's payload on `wifi` fell from 2,416-2,910.
+- **Requests.** Per fetch of any client, nodes receive 1.3 credits, against 11.2 to 11.3, and about 2 first-wave requests. The largest part is now 2.8 to 3.2 liveness probes and 2.1 to 2.6 other pings.
+- **Upload** fell from 2.12-2.19 to 1.64-1.71 bytes per verified byte. Fills fell from 0.42-0.46 to 0.03-0.07, and HTTPS stayed at 0.16.
+- **CPU** per fetch fell from 24.7-31.5 to 19.3-20.9 ms in nodes, and from 24.1-28.3 to 18.2-19.2 in clients, which includes gains of the lab's link emulator.
+- **Memory** of the largest node fell from 260-293 to 98-104 MB. That of the median node rose from 70-71 to 84.
+
 ## 20,000 nodes
 
 The method is that of the first section, with [these changes](scale.md#with-leases-and-slots): 120 of the 160 machines run the clients, the load lasts 160 s with the fault at 50 s, and the rows cover every request that was sent.
