@@ -319,7 +319,7 @@ No fetch of 34,378 in a run failed or was wrong, and P1, P2, P4 and P5 held.
 | e161c7d | 177, 177, 177 | 311, 309, 310 | **10.5, 10.1, 10.6** | 6.9, 6.7, 7.0 |
 | 02fbba22 | 93, 93, 93 | 325, 323, 326 | **10.8, 9.5, 9.7** | 7.6, 6.5, 6.7 |
 
-**The p99 is 14 ms worse in every pair, and these runs establish no gain in CPU,** against a target of 0.4 times. The comparison with the baseline 18d297e and the long `flash` were not repeated.
+**The p99 is 14 to 16 ms worse in each pair, and these runs establish no gain in CPU,** against a target of 0.4 times. The comparison with the baseline 18d297e and the long `flash` were not repeated.
 
 `recovery --nodes 400 --trigger delay-30,pause,load` ran once at 02fbba22 on that machine, with 0.1% steal, and passed. No answer was wrong, and P1, P2, P4 and P5 held.
 
