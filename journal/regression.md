@@ -319,7 +319,7 @@ No fetch of 34,378 in a run failed or was wrong, and P1, P2, P4 and P5 held.
 | e161c7d | 177, 177, 177 | 311, 309, 310 | **10.5, 10.1, 10.6** | 6.9, 6.7, 7.0 |
 | 02fbba22 | 93, 93, 93 | 325, 323, 326 | **10.8, 9.5, 9.7** | 7.6, 6.5, 6.7 |
 
-**The p99 is 14 to 16 ms worse in each pair, and these runs establish no gain in CPU,** against a target of 0.4 times. The comparison with the baseline 18d297e and the long `flash` were not repeated.
+**The p99 is 14 to 16 ms worse in each pair, and these runs establish no gain in CPU,** against a target of 0.4 times. The comparison with the baseline 18d297e was not repeated.
 
 `recovery --nodes 400 --trigger delay-30,pause,load` ran once at 02fbba22 on that machine, with 0.1% steal, and passed. No answer was wrong, and P1, P2, P4 and P5 held.
 
@@ -331,3 +331,7 @@ No fetch of 34,378 in a run failed or was wrong, and P1, P2, P4 and P5 held.
 
 Under `load`, the cores of both the nodes and the generator were full. The p99 lag in each 5 s from its start was 0.6, 8.2, 9.6, 6.1 and 1.2 s, then 2 ms, and the p99 latency returned to 344 ms in that same interval.
 That fits [the explanation of F531](recovery-runs.md#a-load-generator-that-lags-f531), but one pass does not close it.
+
+`flash --nodes 800 --blocks 2000 --duration 30s` ran once at 02fbba22 on another such machine, which waited 50 s for its host's cores in 95 s. None of 42,621 requests failed or was wrong, and P1, P2, P4 and P5 held.
+**It violated P3, with a p99 of 2,381 ms over all requests.** The crowd took 2,276; **3,678** ms, and other blocks **2,182** at p99. Nodes cached 1,405 MB, and the generator's lag was 635 ms at p99.
+**That is worse than all three [runs of 4f8c2d06](#crowds),** and better than the one of e161c7d. The runs did not alternate and the cause was not traced, so a regression is not excluded.
