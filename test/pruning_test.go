@@ -34,8 +34,9 @@ func startProxy(t *testing.T, mesh *harness.Devnet, flags ...string) (*harness.C
 	return command, "http://" + address
 }
 
+// The signers stop at the mesh's last block, and an unknown hash needs a checkpoint under 46 s old.
+// So the test does not run in parallel, and starts the mesh as late as possible.
 func TestPrunedGethGivesRecordedReplies(t *testing.T) {
-	t.Parallel()
 	// geth keeps the blocks from 40 on, and the mesh has those below 50.
 	const oldestBlock, meshBlockCount = 40, "50"
 	geth, genesisPath := testgeth.InitPrunableNode(t)
@@ -43,7 +44,6 @@ func TestPrunedGethGivesRecordedReplies(t *testing.T) {
 	const disableLogIndex = "--history.logs.disable"
 	geth.Start(t, disableLogIndex)
 	rpctest.WaitForIndex(t, geth.URL)
-	mesh := harness.StartDevnet(t, "--nodes", "12", "--source", "rpc:"+geth.URL, "--confirmations", "0", "--blocks", meshBlockCount, "--chain-config", genesisPath)
 
 	requests := rpctest.BuildTransactionRequests(t, geth.URL)
 	var hashes []string
@@ -67,6 +67,7 @@ func TestPrunedGethGivesRecordedReplies(t *testing.T) {
 		}
 	}
 
+	mesh := harness.StartDevnet(t, "--nodes", "12", "--source", "rpc:"+geth.URL, "--confirmations", "0", "--blocks", meshBlockCount, "--chain-config", genesisPath)
 	geth.Shutdown(t)
 	geth.RunCommand(t, "prune-history", "--history.chain", fmt.Sprintf("%d:%s", oldestBlock, hashes[oldestBlock]))
 	geth.Start(t, disableLogIndex)
