@@ -566,3 +566,11 @@ Also not checked: the bytes of confirmations and the holders' order by distance,
 | O16 | Only peers of e161c7d are supported. Stored data of every release still opens |
 | S11 | Receipts may have up to 64 MiB together with the body |
 | K29 | It has left the README, and is a target of [performance](../docs/performance.md#recovery) with known misses |
+
+### A repeat on 6bfd3ae6
+
+It was meant to show whether F765 is a regression, and has the fixes of F790 and F791. The mesh and the clients had their own cores, but a test suite ran on the others, and 20% of the machine's time was stolen again. So it does not show that.
+A timeout ended the run after its last phase, and `check.py` then judged the record.
+
+None of 76,087 pieces was wrong, no saved record was lost outside the deliberate erasure, and no cap was exceeded. All 7,092 deletions left 8 copies or more.
+**P3 failed in 6 of 14 phases, and 91 of 19,612 fetches of saved blocks failed.** 208 queries called an indexed block outside the index (F762), and 12 of the 14 blocks that the monitor called lost had a copy (F764).
